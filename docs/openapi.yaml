@@ -1181,6 +1181,8 @@ components:
         class: {$ref: "#/components/schemas/VolumeClass"}
         replicas: {type: integer}
         nbd_uri: {type: [string, "null"], description: Null before any gateway has started.}
+        unique_nbd_uri:
+          {type: [string, "null"], description: Never opens a later volume of the same name.}
         state: {$ref: "#/components/schemas/VolumeState"}
         manager: {type: string}
         homes: {type: array, items: {type: string}}
@@ -1227,7 +1229,8 @@ components:
               size_bytes: {type: integer}
               creation_time: {type: string, format: date-time}
               is_lost: {type: boolean, description: Its reads fail after a loss of data.}
-              nbd_uri: {type: [string, "null"]}
+              nbd_uri:
+                {type: [string, "null"], description: Never opens a later snapshot of this name.}
     RunList:
       type: object
       required: [runs]

@@ -7,9 +7,13 @@
 - **Fix:** It sends a `RetainConnectionRequest` to the manager of each open volume, which stores the entry for it. A
   gateway that reaches neither etcd nor the current manager serves no request and cannot be told from a crashed one, so
   its entries are still removed.
-- **Open, and without a fix:** A paused gateway sends nothing, like a crashed one. A start under its name must remove the
-  entries of a crashed one, also on a replaced host, which is the purpose of `--name`. So the same start removes those of
-  a paused one. The default name, host name and listen address, cannot be shared on one host.
-  `tests/nbd/test_gateway_names.py` is expected to fail.
+- **Second case:** A paused gateway sends nothing, like a crashed one, so a start under its name removed its entries. Cloned hosts
+  share even the default name.
+- **Second fix:** The start keeps the newest entry of each replaced instance as an *orphan*. `volume delete` then needs `--force`,
+  which fences the name, until that gateway returns, a later connection writes, or the volume is fenced. There is no orphan if the new
+  gateway holds the earlier one's socket: the same listen address, network namespace and kernel boot ID prove that the process has ended.
+  An ordinary restart therefore still permits the deletion after 12 s.
+- **Cost of that:** After a reboot or a replacement of a gateway's host, the volume of a client that never returned needs `--force`.
 - **Cost:** One request and one etcd read for each open volume every 4 s, while a gateway cannot reach etcd.
-- **Test:** `ClusterConnectionTest.GatewayWithoutTheStoreStaysListedBesideOneWithTheSameName`.
+- **Test:** `ClusterConnectionTest.GatewayWithoutTheStoreStaysListedBesideOneWithTheSameName`, `OrphanedConnectionTest` and
+  `tests/nbd/test_gateway_names.py`.

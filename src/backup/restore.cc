@@ -77,10 +77,10 @@ class Restore {
 
   Result<NbdImage> OpenVolume() {
     SPINDOWN_ASSIGN_OR_RETURN(const ApiJson volume, GetVolume());
-    if (volume.at("nbd_uri").is_null()) {
+    if (volume.at("unique_nbd_uri").is_null()) {
       return MakeError(ErrorCode::kUnavailable, "no gateway exports {}", name_);
     }
-    const std::string uri = volume.at("nbd_uri");
+    const std::string uri = volume.at("unique_nbd_uri");
     if (uri.starts_with("nbds:")) {
       if (options_.certificate_directory.empty() || options_.client_name.empty()) {
         return MakeError(ErrorCode::kInvalidArgument, "{} requires --tls-certificates and --grant",

@@ -26,6 +26,7 @@ void PrintVolume(const ApiJson& volume) {
   fmt::print("{}",
              FormatFields(volume, {{"Name", "name"},
                                    {"NBD URI", "nbd_uri"},
+                                   {"Unique NBD URI", "unique_nbd_uri"},
                                    {"Size", "size_bytes", FormatSizeValue},
                                    {"Used", "used_bytes", FormatSizeValue},
                                    {"Snapshots", "snapshot_count"},

@@ -66,7 +66,7 @@ void GatewayHost::Kill() {
 
 std::shared_ptr<Session> GatewayHost::Connect(const ExportName& name) {
   auto session = std::make_shared<Session>();
-  session->fence_token = name.fence_token;
+  session->fence_token = name.token;
   session->connect_time = cluster_.world().clock().GetTime();
   if (gateway_) {
     sessions_.Spawn(ServeSession(session, name.Format()));

@@ -109,8 +109,6 @@ struct SimulationContext {
   std::set<VolumeHome> erased_homes;
   // The running commands that started after the last change of the storage, by start time.
   std::map<TimePoint, LossAcceptance> loss_acceptances;
-  std::set<std::string>
-      force_deleted_names;  // Only these names may have been fenced by a deletion.
   // The racks that have ever been allowed to hold all copies of some data. RackChecker maintains
   // it.
   std::set<std::string> relaxed_racks;

@@ -121,8 +121,8 @@ Task<std::optional<std::string>> TenantVolumes::AccessSector(VolumeRecord record
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
     if (record.id == 0 || FindVolume(record.name).id != record.id) co_return std::nullopt;
     SimulatedGateway gateway(context_.cluster, "tenant-gateway:1");
-    const bool may_be_fenced = context_.force_deleted_names.contains(record.name);
-    const ExportName name{record.name, may_be_fenced ? FindVolume(record.name).fence_token : 0};
+    // This gateway ends before it has unlisted its connection, so a deletion can fence the name.
+    const ExportName name{record.name, FindVolume(record.name).fence_token};
     const auto connection = co_await gateway.client->Open(name.Format());
     if (!connection) continue;
     if (data.empty()) {

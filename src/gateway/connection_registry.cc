@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/checksum.h"
 #include "base/text.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
@@ -59,6 +60,7 @@ ConnectionRegistry::Registration::Registration(ConnectionRegistry& registry, Vol
     : registry_(registry), volume_(volume), number_(connection.number) {
   connection.gateway_name = registry.gateway_name_;
   connection.gateway_instance_id = registry.instance_id_;
+  connection.listener_id = registry.listener_id_;
   connection.open_time = registry.runtime_.clock.GetWallTime();
   registry.volumes_[volume].by_number.emplace(number_, std::move(connection));
   registry.volumes_[volume].writer_numbers.emplace(number_, writer_number);
@@ -73,6 +75,11 @@ ConnectionRegistry::Registration::~Registration() {
   registry_.RecordChange(volume_);
 }
 
+void ConnectionRegistry::Registration::MarkInterrupted() {
+  uint64_t& interrupted_number = registry_.volumes_.at(volume_).interrupted_number;
+  interrupted_number = std::max(interrupted_number, number_);
+}
+
 Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
   VolumeConnections& local = registry_.volumes_.at(volume_);
   const uint64_t change_count = local.change_count;
@@ -81,7 +88,8 @@ Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
     const bool has_timed_out =
         !co_await registry_.runtime_.clock.WaitFor(local.update_completed, kOptionalUpdateTimeout);
     if (has_timed_out && local.stored_token == connection.fence_token &&
-        connection.client_name.empty()) {
+        connection.client_name.empty() &&
+        (connection.has_identity_token || local.was_opened_by_name)) {
       // The stored entry has prevented any revert since the last commit. The siblings are unknown.
       view_ = local.last_view;
       view_.min_sibling_number = 0;
@@ -93,12 +101,14 @@ Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
 }
 
 ConnectionRegistry::ConnectionRegistry(Runtime& runtime, MetadataStore& metadata,
-                                       std::string gateway_name, RetentionSender send_retention)
+                                       std::string gateway_name, std::string_view listener_name,
+                                       RetentionSender send_retention)
     : runtime_(runtime),
       metadata_(metadata),
       gateway_name_(std::move(gateway_name)),
       send_retention_(std::move(send_retention)),
-      instance_id_(runtime.random()) {
+      instance_id_(runtime.random()),
+      listener_id_((uint64_t{1} << 32U) | ComputeCrc32c(listener_name)) {
   tasks_.Spawn(RemoveStaleEntries());
   tasks_.Spawn(DetectSharedName());
 }
@@ -220,6 +230,7 @@ Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnect
   const Result<Revision> committed = co_await metadata_.Commit(std::move(transaction));
   if (!committed) co_return ForwardError(committed);
   local.stored_token = newest_token;
+  local.was_opened_by_name = stored->record.was_opened_by_name;
   local.last_view = view;
   std::erase_if(new_views,
                 [&](const auto& entry) { return !local.by_number.contains(entry.first); });
@@ -230,9 +241,17 @@ Task<Result<>> ConnectionRegistry::ReplaceEntries(VolumeId volume, VolumeConnect
 Result<> ConnectionRegistry::MergeEntries(const VolumeConnections& local,
                                           ConnectionListRecord& record) const {
   std::vector<ClientConnection>& entries = record.connections;
-  std::erase_if(entries, [&](const auto& entry) {
-    return entry.gateway_instance_id == instance_id_ || restart_.RemovesEntry(entry);
-  });
+  const auto is_local = [&](const auto& entry) {
+    return entry.gateway_instance_id == instance_id_;
+  };
+  std::erase_if(entries, is_local);
+  std::erase_if(record.orphans, is_local);
+  record.UnlistReplaced(listener_id_,
+                        [&](const auto& entry) { return restart_.RemovesEntry(entry); });
+  record.interrupted_number = std::max(record.interrupted_number, local.interrupted_number);
+  for (const auto& [number, connection] : local.by_number) {
+    record.was_opened_by_name |= !connection.has_identity_token;
+  }
   if (local.by_number.empty()) return {};
 
   // The gateway of a fenced connection may never return to remove its entry.

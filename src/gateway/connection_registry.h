@@ -36,11 +36,14 @@ class ConnectionRegistry {
     ~Registration();
 
     // Completes once the connection is stored. While the metadata store is unreachable, another
-    // stored connection of this gateway suffices if neither has a certificate. Fails with
-    // kNotFound if the volume is deleted.
+    // stored connection of this gateway suffices if neither has a certificate, unless this is
+    // the first connection without the identity token. Fails with kNotFound if the volume is
+    // deleted.
     Task<Result<>> WaitUntilStored();
     // Requires that WaitUntilStored has succeeded.
     const CommitView& view() const { return view_; }
+    // The commit that unlists the connection then raises ConnectionListRecord::interrupted_number.
+    void MarkInterrupted();
 
    private:
     ConnectionRegistry& registry_;
@@ -53,7 +56,7 @@ class ConnectionRegistry {
   using RetentionSender = std::function<void(VolumeId, const ClientConnection&)>;
 
   ConnectionRegistry(Runtime& runtime, MetadataStore& metadata, std::string gateway_name,
-                     RetentionSender send_retention);
+                     std::string_view listener_name, RetentionSender send_retention);
 
  private:
   // Exists while the volume has a connection or an update in progress.
@@ -66,6 +69,8 @@ class ConnectionRegistry {
     // The fence token of the newest stored entry without a certificate, unless an update may have
     // removed it.
     std::optional<uint64_t> stored_token;
+    uint64_t interrupted_number = 0;
+    bool was_opened_by_name = false;             // As stored.
     CommitView last_view;                        // Without siblings.
     std::map<uint64_t, CommitView> first_views;  // By number: of the first commit with it.
     WaitQueue update_completed;
@@ -85,6 +90,7 @@ class ConnectionRegistry {
   std::string gateway_name_;
   RetentionSender send_retention_;
   uint64_t instance_id_;
+  uint64_t listener_id_;
   bool is_name_shared_ = false;
   GatewayRestartRecord restart_;  // Empty until its kRemovalDelay has passed.
   std::map<VolumeId, VolumeConnections> volumes_;

@@ -104,15 +104,15 @@ class SnapshotConnection final : public VolumeConnection {
 
 Task<Result<std::unique_ptr<VolumeConnection>>> OpenSnapshot(MetadataStore& metadata,
                                                              std::shared_ptr<VolumeSession> session,
-                                                             std::string snapshot_name) {
+                                                             ExportName name) {
   const auto stored = co_await RetryLookup(
       [&] { return GetRecord<VolumeRecord>(metadata, session->channel.volume()); });
   if (!stored) co_return ForwardError(stored);
   const VolumeRecord& record = stored->record;
-  const Snapshot* const snapshot = record.FindSnapshot(snapshot_name);
-  if (snapshot == nullptr) {
-    co_return MakeError(ErrorCode::kNotFound, R"(snapshot "{}@{}" does not exist)", record.name,
-                        snapshot_name);
+  const Snapshot* const snapshot = record.FindSnapshot(name.snapshot_name);
+  if (snapshot == nullptr ||
+      (name.token != 0 && name.token != GetIdentityToken(record, *snapshot))) {
+    co_return MakeError(ErrorCode::kNotFound, R"(snapshot "{}" does not exist)", name.Format());
   }
   co_return std::make_unique<SnapshotConnection>(
       std::move(session), stored->revision, std::vector(record.snapshots.data(), snapshot + 1));

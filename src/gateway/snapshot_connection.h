@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "gateway/volume_session.h"
+#include "metadata/export_name.h"
 
 namespace spindown {
 
@@ -11,6 +11,6 @@ namespace spindown {
 // listed among the volume's connections, and needs no manager until its first request.
 Task<Result<std::unique_ptr<VolumeConnection>>> OpenSnapshot(MetadataStore& metadata,
                                                              std::shared_ptr<VolumeSession> session,
-                                                             std::string snapshot_name);
+                                                             ExportName name);
 
 }  // namespace spindown

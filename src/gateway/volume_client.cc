@@ -21,14 +21,15 @@ constexpr Duration kEpochPollInterval = 2s;
 
 class SessionClient final : public VolumeClient {
  public:
-  SessionClient(Runtime& runtime, MetadataStore& metadata, std::string gateway_name)
+  SessionClient(Runtime& runtime, MetadataStore& metadata, std::string gateway_name,
+                std::string_view listener_name)
       : links_({.runtime = runtime,
                 .metadata = metadata,
                 .describe_sender = [this, gateway_name] { return DescribeGateway(gateway_name); }}),
         runtime_(links_.runtime()),
         metadata_(metadata),
         watchdog_(runtime.clock),
-        registry_(runtime, metadata, std::move(gateway_name),
+        registry_(runtime, metadata, std::move(gateway_name), listener_name,
                   [this](VolumeId volume, const ClientConnection& connection) {
                     retention_scope_.Spawn(
                         SendRetention(volume, {.connection = EncodeProtobuf(connection)}));
@@ -44,22 +45,18 @@ class SessionClient final : public VolumeClient {
     const ExportName name = ExportName::Parse(export_name);
     const auto session = co_await ResolveSession(name.volume_name);
     if (!session) co_return ForwardError(session);
-    const auto opened = co_await OpenAtManager(*session, {.fence_token = name.fence_token});
+    const auto opened = co_await OpenAtManager(*session, {.fence_token = name.token});
     if (!opened) co_return ForwardError(opened);
     co_return VolumeDescription{opened->session->channel.volume(), opened->size};
   }
 
   Task<Result<std::unique_ptr<VolumeConnection>>> OpenForClient(std::string export_name,
                                                                 ClientDescription client) override {
-    if (const Result<SnapshotName> name = SnapshotName::Parse(export_name)) {
-      const auto session = co_await ResolveSession(name->volume_name);
-      if (!session) co_return ForwardError(session);
-      co_return co_await OpenSnapshot(metadata_, *session, name->snapshot_name);
-    }
     const ExportName name = ExportName::Parse(export_name);
     const auto session = co_await ResolveSession(name.volume_name);
     if (!session) co_return ForwardError(session);
-    OpenVolumeRequest request{.fence_token = name.fence_token};
+    if (!name.snapshot_name.empty()) co_return co_await OpenSnapshot(metadata_, *session, name);
+    OpenVolumeRequest request{.fence_token = name.token};
     std::unique_ptr<ConnectionRegistry::Registration> registration;
     Result<OpenedVolume> opened = co_await OpenAndRegister(*session, request, client, registration);
     if (!opened) co_return ForwardError(opened);
@@ -106,10 +103,11 @@ class SessionClient final : public VolumeClient {
     co_return OpenedVolume{session,
                            opened->size,
                            opened->connection_number,
-                           request.fence_token,
+                           opened->has_identity_token ? 0 : request.fence_token,
                            opened->record_revision,
                            opened->handshake_version,
-                           opened->writer_number};
+                           opened->writer_number,
+                           opened->has_identity_token};
   }
 
   // One commit replaces the entry of an existing `registration`.
@@ -123,7 +121,8 @@ class SessionClient final : public VolumeClient {
         ClientConnection{.number = opened->connection_number,
                          .fence_token = opened->fence_token,
                          .client_address = std::move(client.address),
-                         .client_name = std::move(client.name)},
+                         .client_name = std::move(client.name),
+                         .has_identity_token = opened->has_identity_token},
         opened->writer_number);
     const Result<> stored = co_await registration->WaitUntilStored();
     if (!stored) co_return ForwardError(stored);
@@ -234,9 +233,11 @@ class SessionClient final : public VolumeClient {
 }  // namespace
 
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               std::string gateway_name) {
+                                               std::string gateway_name,
+                                               std::string listener_name) {
+  if (listener_name.empty()) listener_name = runtime.network.GetLocalAddress();
   if (gateway_name.empty()) gateway_name = runtime.network.GetLocalAddress();
-  return std::make_unique<SessionClient>(runtime, metadata, std::move(gateway_name));
+  return std::make_unique<SessionClient>(runtime, metadata, std::move(gateway_name), listener_name);
 }
 
 }  // namespace spindown

@@ -53,6 +53,10 @@ class VolumeConnection {
   // Returns the sorted, disjoint parts of `range` that may hold nonzero data. Wakes no disk.
   virtual Task<Result<std::vector<ByteRange>>> GetAllocation(ByteRange range) = 0;
 
+  // Call it before closing a connection that its client has not closed. That client may reconnect,
+  // so a deletion of the volume then fences its name.
+  virtual void MarkInterrupted() {}
+
   // True for a snapshot, whose writes fail with kPermissionDenied.
   virtual bool is_read_only() const { return false; }
   // For a snapshot: the sorted, disjoint parts of `range` that were written since an older one.
@@ -105,8 +109,10 @@ class VolumeClient {
 };
 
 // The referenced objects must outlive the VolumeClient. `gateway_name` is unique in the cluster and
-// survives a restart. If it is empty, the local network address is used.
+// survives a restart. No two running processes on any hosts have one `listener_name`. If either is
+// empty, the local network address is used.
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               std::string gateway_name = {});
+                                               std::string gateway_name = {},
+                                               std::string listener_name = {});
 
 }  // namespace spindown

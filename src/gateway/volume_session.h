@@ -31,6 +31,7 @@ struct OpenedVolume {
   Revision record_revision = 0;
   Version handshake_version;
   uint64_t writer_number = 0;
+  bool has_identity_token = false;
 };
 
 // The connection holds `registration` until it is closed.

@@ -75,7 +75,7 @@ class VolumeManager {
   void ServeUnlessFenced(Request&& request, Reply<typename Request::Response> reply) {
     if constexpr (!requires { request.fence_token; }) {  // A fence concerns only clients.
       ServeRequest(std::forward<Request>(request), std::move(reply));
-    } else if (request.fence_token == volume_.record().fence_token) {
+    } else if (GetFenceToken(request) == volume_.record().fence_token) {
       if constexpr (requires { request.range; }) {
         if (snapshots_ && !snapshots_->IsRangeReady(GetAccessedRange(request))) {
           return tasks_.Spawn(ServeWhenReady(std::forward<Request>(request), std::move(reply)));
@@ -83,11 +83,14 @@ class VolumeManager {
       }
       ServeRequest(std::forward<Request>(request), std::move(reply));
     } else {
-      reply.Send(MakeError(ErrorCode::kDetached, "volume {} was fenced, and has a new export name",
+      reply.Send(MakeError(ErrorCode::kDetached,
+                           "volume {} was fenced or recreated, and has a new export name",
                            volume_.record().name));
     }
   }
 
+  static uint64_t GetFenceToken(const auto& request) { return request.fence_token; }
+  uint64_t GetFenceToken(const OpenVolumeRequest& request) const;
   static ByteRange GetAccessedRange(const auto& request) { return request.range; }
   static ByteRange GetAccessedRange(const GetAllocationRequest& /*request*/) { return {}; }
   template <typename Request>

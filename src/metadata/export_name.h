@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/strings/numbers.h>
-#include <fmt/core.h>
-
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -30,33 +27,33 @@ struct SnapshotName {
   std::string snapshot_name;
 };
 
-// The name under which clients open a volume: "VOLUME", or "VOLUME~TOKEN" after `volume fence`.
+struct Snapshot;
+struct VolumeRecord;
+
+// The name under which clients open a volume or a snapshot: "VOLUME" or "VOLUME@NAME", either with
+// an optional "~TOKEN".
+//
+// A name without a token denotes whichever volume or snapshot has that name now. A token denotes
+// one of them forever. A volume accepts only its fence token or, while that is 0, no token or its
+// identity token.
 struct ExportName {
   static constexpr char kTokenSeparator = '~';
 
-  // Text without a valid token is taken as a volume name as a whole.
-  static ExportName Parse(std::string_view text) {
-    if (const Result<SnapshotName> snapshot = SnapshotName::Parse(text)) {
-      return {.volume_name = snapshot->volume_name, .snapshot_name = snapshot->snapshot_name};
-    }
-    const size_t separator_index = text.find(kTokenSeparator);
-    ExportName name{.volume_name{text.substr(0, separator_index)}};
-    const bool has_token =
-        separator_index != std::string_view::npos &&
-        absl::SimpleHexAtoi(std::string(text.substr(separator_index + 1)), &name.fence_token) &&
-        name.Format() == text;
-    return has_token ? name : ExportName{.volume_name{text}};
-  }
-
-  std::string Format() const {
-    if (!snapshot_name.empty()) return SnapshotName{volume_name, snapshot_name}.Format();
-    return fence_token == 0 ? volume_name
-                            : fmt::format("{}{}{:x}", volume_name, kTokenSeparator, fence_token);
-  }
+  // Text without a valid token is taken as a name as a whole.
+  static ExportName Parse(std::string_view text);
+  std::string Format() const;
 
   std::string volume_name;
-  uint64_t fence_token = 0;   // See VolumeRecord.
-  std::string snapshot_name;  // If not empty, this is a SnapshotName, which needs no token.
+  uint64_t token = 0;
+  std::string snapshot_name;  // Empty for the volume itself.
 };
+
+// Both are nonzero. Two volumes or snapshots of one name share a token only if they are snapshots
+// with the same contents, or with a probability of 2^-32.
+uint64_t GetIdentityToken(const VolumeRecord& volume);
+uint64_t GetIdentityToken(const VolumeRecord& volume, const Snapshot& snapshot);
+
+// Returns a current name of `volume` that opens no later volume.
+ExportName MakeUniqueExportName(const VolumeRecord& volume);
 
 }  // namespace spindown

@@ -37,6 +37,7 @@ struct OpenVolumeResponse {
   Version handshake_version;
   // No manager accepts a write of a lower number after `connection_number` was issued.
   uint64_t writer_number = 0;
+  bool has_identity_token = false;  // The connection's later requests then carry the fence token 0.
 };
 
 // Sent for each new client connection. Wakes no disk.
@@ -46,7 +47,7 @@ struct OpenVolumeRequest {
 
   VolumeId volume = 0;
   Epoch epoch = 0;
-  uint64_t fence_token = 0;
+  uint64_t fence_token = 0;         // Or the identity token; see ExportName.
   int64_t min_record_revision = 0;  // The manager first applies this VolumeRecord or a later one.
 };
 

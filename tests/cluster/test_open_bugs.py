@@ -1,10 +1,8 @@
 """Expected failures: each test asserts a promise that an open bug in journal/ violates."""
 
-import nbd
 import pytest
 
 from harness.faults import pause_processes
-from harness.waiting import wait_until
 
 SECTOR_DATA = b"x" * 512
 
@@ -32,23 +30,3 @@ def test_first_write_of_an_open_connection_succeeds_without_etcd(start_cluster):
         cookie = connection.aio_pwrite(SECTOR_DATA, 0)
         connection.poll(20_000)
         check_promise(connection.aio_command_completed(cookie), "no reply within 20 s")
-
-
-@mark_open_bug("tls-client-writes-recreated-volume")
-def test_client_of_a_restarted_gateway_cannot_open_a_recreated_volume(start_cluster):
-    cluster = start_cluster(nodes=2, disk_profile="passthrough", policy="always-on")
-    uri = cluster.create_volume("share")
-    connection = cluster.connect("share")
-    connection.pwrite(SECTOR_DATA, 0)
-    cluster.kill_process("gateway1")
-    cluster.start()
-    wait_until(
-        lambda: cluster.run("volume", "delete", "share", exit_code=None).returncode == 0,
-        "the connection is no longer listed",
-    )
-    cluster.create_volume("share")
-    try:
-        nbd.NBD().connect_uri(uri)
-    except nbd.Error:
-        return
-    raise PromiseViolation(f"{uri} opens the recreated volume")

@@ -4,19 +4,11 @@ import signal
 from contextlib import suppress
 
 import nbd
-import pytest
 
 from harness.deployment import HOSTS
 from harness.waiting import wait_until
 
 
-class VolumeDeletedError(Exception):
-    """Distinguishes the expected failure from a failed assertion in the setup."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=VolumeDeletedError, reason="delete-ignores-gateway-without-etcd"
-)
 def test_client_of_a_paused_gateway_prevents_deletion_beside_one_with_the_same_name(deployment):
     def connect_client():
         connection = nbd.NBD()
@@ -42,6 +34,5 @@ def test_client_of_a_paused_gateway_prevents_deletion_beside_one_with_the_same_n
         deployment.run_client("volume", "delete", "share", exit_code=None)
     finally:
         gateway.send_signal(signal.SIGCONT)
-    if not deployment.run_client("status")["volumes"]:
-        raise VolumeDeletedError
+    assert deployment.run_client("status")["volumes"]
     assert connection.pread(512, 0) == bytes(512)

@@ -14,8 +14,8 @@ SnapshotName GetSnapshotName(const ApiCall& call) {
 
 ApiJson DescribeSnapshot(const Leader& leader, const SnapshotEntry& entry) {
   const auto& [volume, snapshot] = entry;
-  const std::optional<std::string> uri =
-      leader.gateways().MakeNbdUri(volume.record(), snapshot.name);
+  const std::optional<std::string> uri = leader.gateways().MakeNbdUri(
+      {volume.record().name, GetIdentityToken(volume.record(), snapshot), snapshot.name});
   return {{"volume", volume.record().name},
           {"name", snapshot.name},
           {"size_bytes", snapshot.size},

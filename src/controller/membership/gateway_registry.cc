@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "metadata/export_name.h"
 #include "runtime/posix/address.h"
 
 namespace spindown {
@@ -53,16 +52,14 @@ bool GatewayRegistry::IsRunning(const std::string& name) const {
   return entry != gateways_.end() && IsRunning(entry->second);
 }
 
-std::optional<std::string> GatewayRegistry::MakeNbdUri(const VolumeRecord& volume,
-                                                       const std::string& snapshot_name) const {
+std::optional<std::string> GatewayRegistry::MakeNbdUri(const ExportName& export_name) const {
   if (gateways_.empty()) return std::nullopt;
   const auto& [name, gateway] = *std::ranges::min_element(gateways_, {}, [&](const auto& entry) {
     return std::pair(!IsRunning(entry.second),
                      IsLoopbackAddress(entry.second.identity.nbd_address));
   });
   return fmt::format("{}://{}/{}", gateway.identity.requires_tls ? "nbds" : "nbd",
-                     gateway.identity.nbd_address,
-                     ExportName{volume.name, volume.fence_token, snapshot_name}.Format());
+                     gateway.identity.nbd_address, export_name.Format());
 }
 
 Task<> GatewayRegistry::SaveChanges() {

@@ -9,6 +9,7 @@
 #include "controller/election/leader_store.h"
 #include "controller/state/leader_environment.h"
 #include "controller/state/trigger.h"
+#include "metadata/export_name.h"
 #include "metadata/gateway_list_record.h"
 #include "metadata/schema.h"
 #include "rpc/control_messages.h"
@@ -38,8 +39,7 @@ class GatewayRegistry {
   bool IsRunning(const std::string& name) const;
   // Names the first running gateway, or else the first known one. A loopback address,
   // which only one host can use, comes last in each group.
-  std::optional<std::string> MakeNbdUri(const VolumeRecord& volume,
-                                        const std::string& snapshot_name = {}) const;
+  std::optional<std::string> MakeNbdUri(const ExportName& export_name) const;
 
  private:
   Task<> SaveChanges();

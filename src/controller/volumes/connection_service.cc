@@ -16,6 +16,15 @@ constexpr Duration kListTimeout = 1s;
 // A gateway removes the entry of a connection shortly after its client has exited.
 constexpr Duration kDisconnectTimeout = 2s;
 
+// True if a client may reconnect with an export name that a later volume would accept.
+bool MayReopenByName(const ConnectionListRecord& list) {
+  const bool has_client =
+      !list.connections.empty() || !list.orphans.empty() || list.interrupted_number != 0;
+  return has_client &&
+         (list.was_opened_by_name ||
+          !std::ranges::all_of(list.connections, &ClientConnection::has_identity_token));
+}
+
 }  // namespace
 
 Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
@@ -75,7 +84,7 @@ Task<Result<VolumeConnectionList>> ConnectionService::ListConnections(VolumeId i
 
 Task<> ConnectionService::ReadConnectionList(VolumeId id,
                                              Promise<Result<VolumeConnectionList>> list) {
-  auto stored = co_await ReadUnfencedConnections(id);
+  auto stored = co_await ReadCurrentConnections(id);
   if (!stored) co_return list.SetValue(ForwardError(stored));
   VolumeConnectionList result{std::move(stored->record.connections)};
   if (!result.connections.empty()) {
@@ -90,31 +99,29 @@ Task<Result<>> ConnectionService::DeleteUnusedVolume(VolumeId id) {
   if (!volume) co_return ForwardError(volume);
   if (Result<> checked = CheckNoSnapshot((*volume)->record()); !checked) co_return checked;
   co_return co_await RunWithoutClients(id, "--force", [&](Transaction::Comparison is_unused) {
-    return volumes_.DeleteVolume(id, std::move(is_unused), /*is_forced=*/false);
+    return DeleteUnchangedVolume(id, std::move(is_unused), /*is_forced=*/false);
   });
 }
 
 Task<Result<>> ConnectionService::ForceDeleteVolume(VolumeId id) {
   const auto delete_volume = [&](std::optional<Transaction::Comparison> is_unused) {
-    return volumes_.DeleteVolume(id, std::move(is_unused), /*is_forced=*/true);
+    return DeleteUnchangedVolume(id, std::move(is_unused), /*is_forced=*/true);
   };
-  const Result<> deleted =
-      co_await RunWithoutClients(id, "", delete_volume, /*awaits_removal=*/false);
+  Result<> deleted = co_await RunWithoutClients(id, "", delete_volume, /*awaits_removal=*/false);
+  if (HasError(deleted, ErrorCode::kConflict)) deleted = co_await delete_volume(std::nullopt);
   if (!HasError(deleted, ErrorCode::kConflict)) co_return deleted;
-  const auto state = co_await store_.Get<VolumeState>(id);
-  const auto stored = co_await ReadUnfencedConnections(id);
+  co_return co_await volumes_.DeleteVolume(id, {.is_forced = true, .should_fence_name = true});
+}
+
+Task<Result<>> ConnectionService::DeleteUnchangedVolume(
+    VolumeId id, std::optional<Transaction::Comparison> is_unchanged, bool is_forced) {
+  const auto stored = co_await ReadCurrentConnections(id);
   if (!stored) co_return ForwardError(stored);
-  // `backup restore` writes through the first connection of its volume, and never reconnects.
-  const uint64_t first_number = Version::Make(1, 1).value;
-  const std::vector<ClientConnection>& connections = stored->record.connections;
-  if (cluster_.FindVolume(id)->record().is_restoring && connections.size() == 1 &&
-      connections.front().number == first_number && state &&
-      state->record.attachment_generation == first_number) {
-    const Result<> deleted_unfenced = co_await delete_volume(
-        Transaction::Comparison{MakeKey<ConnectionListRecord>(id), stored->revision});
-    if (!HasError(deleted_unfenced, ErrorCode::kConflict)) co_return deleted_unfenced;
-  }
-  co_return co_await delete_volume(std::nullopt);
+  if (!is_unchanged) is_unchanged = {MakeKey<ConnectionListRecord>(id), stored->revision};
+  co_return co_await volumes_.DeleteVolume(id,
+                                           {.condition = std::move(is_unchanged),
+                                            .is_forced = is_forced,
+                                            .should_fence_name = MayReopenByName(stored->record)});
 }
 
 Task<Result<>> ConnectionService::RunWithoutClients(
@@ -123,9 +130,17 @@ Task<Result<>> ConnectionService::RunWithoutClients(
   std::optional<Revision> compared_revision;
   const TimePoint deadline = environment_.GetTime() + kDisconnectTimeout;
   for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
-    const auto stored = co_await ReadUnfencedConnections(id);
+    const auto stored = co_await ReadCurrentConnections(id);
     if (!stored) co_return ForwardError(stored);
     const std::vector<ClientConnection>& connections = stored->record.connections;
+    if (connections.empty() && !stored->record.orphans.empty()) {
+      const ClientConnection& orphan = stored->record.orphans.back();
+      co_return MakeError(ErrorCode::kConflict,
+                          "volume {} may be in use: client {} was connected through an earlier "
+                          "gateway named {}, which may still run; stop that client, and use {}",
+                          cluster_.FindVolume(id)->record().name, orphan.client_address,
+                          orphan.gateway_name, alternative);
+    }
     if (connections.empty()) {
       const Transaction::Comparison is_unchanged{MakeKey<ConnectionListRecord>(id),
                                                  stored->revision};
@@ -156,17 +171,31 @@ Task<bool> ConnectionService::IsRemovalPending(const ClientConnection& entry) {
   co_return restart && restart->record.RemovesEntry(entry);
 }
 
-// A missing record yields revision 0. The volume exists when this succeeds.
-Task<Result<Stored<ConnectionListRecord>>> ConnectionService::ReadUnfencedConnections(VolumeId id) {
+// Omits what a fence or a later writer has superseded. A missing record yields revision 0. The
+// volume exists when this succeeds.
+Task<Result<Stored<ConnectionListRecord>>> ConnectionService::ReadCurrentConnections(VolumeId id) {
   auto stored = co_await store_.Get<ConnectionListRecord>(id);
   if (HasError(stored, ErrorCode::kNotFound)) stored.emplace();
   if (!stored) co_return stored;
+  ConnectionListRecord& list = stored->record;
+  if (list.interrupted_number != 0) {
+    const auto state = co_await store_.Get<VolumeState>(id);
+    if (!state) co_return ForwardError(state);
+    const uint64_t writer_number = state->record.attachment_generation;
+    std::erase_if(list.orphans, [&](const auto& orphan) { return orphan.number < writer_number; });
+    // A revert raises `writer_number` without a client. No orphan precedes it.
+    if (list.interrupted_number < writer_number && state->record.fenced_revert_id == 0) {
+      list.interrupted_number = 0;
+    }
+  }
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
-  std::erase_if(stored->record.connections, [&](const ClientConnection& connection) {
+  const auto is_fenced = [&](const ClientConnection& connection) {
     return connection.fence_token != (*volume)->record().fence_token;
-  });
-  std::ranges::sort(stored->record.connections, {}, &ClientConnection::number);
+  };
+  std::erase_if(list.connections, is_fenced);
+  std::erase_if(list.orphans, is_fenced);
+  std::ranges::sort(list.connections, {}, &ClientConnection::number);
   co_return stored;
 }
 

@@ -40,8 +40,12 @@ class ConnectionService {
 
  private:
   Task<Result<uint64_t>> ReplaceFenceToken(VolumeId id);
+  // Fails with kConflict if the list of connections changes, or `is_unchanged` does not hold.
+  Task<Result<>> DeleteUnchangedVolume(VolumeId id,
+                                       std::optional<Transaction::Comparison> is_unchanged,
+                                       bool is_forced);
   Task<bool> IsRemovalPending(const ClientConnection& entry);
-  Task<Result<Stored<ConnectionListRecord>>> ReadUnfencedConnections(VolumeId id);
+  Task<Result<Stored<ConnectionListRecord>>> ReadCurrentConnections(VolumeId id);
   Task<> ReadConnectionList(VolumeId id, Promise<Result<VolumeConnectionList>> list);
 
   const LeaderEnvironment& environment_;

@@ -17,6 +17,12 @@ namespace spindown {
 
 inline constexpr size_t kMaxAllowedClientCount = 256;
 
+struct DeletionOptions {
+  std::optional<Transaction::Comparison> condition;
+  bool is_forced = false;
+  bool should_fence_name = false;  // A volume with a fence token always fences its name.
+};
+
 // The operations on volumes; see Leader.
 class VolumeService {
  public:
@@ -38,10 +44,9 @@ class VolumeService {
 
   Task<Result<VolumeId>> CreateVolume(VolumeSpecification specification);
   Task<Result<>> UpdateVolume(VolumeId id, VolumeUpdate update);
-  // Fails with kConflict if `is_unused` does not hold or, unless `is_forced`, the volume has a
-  // snapshot. Without `is_unused` it fences the name, because a client can reconnect to it.
-  Task<Result<>> DeleteVolume(VolumeId id, std::optional<Transaction::Comparison> is_unused,
-                              bool is_forced);
+  // Fails with kConflict if the condition does not hold or, unless forced, the volume has a
+  // snapshot.
+  Task<Result<>> DeleteVolume(VolumeId id, DeletionOptions options);
   Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled);
 
  private:

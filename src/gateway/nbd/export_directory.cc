@@ -45,16 +45,16 @@ Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdenti
 Task<Result<std::vector<std::string>>> ExportDirectory::ListContexts(std::string name,
                                                                      ClientIdentity client) {
   std::vector contexts{std::string(kAllocationContext)};
-  const Result<SnapshotName> parsed = SnapshotName::Parse(name);
-  if (!parsed) co_return contexts;
+  const ExportName parsed = ExportName::Parse(name);
+  if (parsed.snapshot_name.empty()) co_return contexts;
   const auto id = co_await RetryLookup(
-      [&] { return GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed->volume_name); });
+      [&] { return GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed.volume_name); });
   if (!id) co_return ForwardError(id);
   const auto volume = co_await RetryLookup(
       [&] { return GetRecordOrDefault<VolumeRecord>(metadata_, id->record.id); });
   if (!volume) co_return ForwardError(volume);
   for (const Snapshot& snapshot : volume->record.snapshots) {
-    if (snapshot.name == parsed->snapshot_name && HasGrant(volume->record, client)) {
+    if (snapshot.name == parsed.snapshot_name && HasGrant(volume->record, client)) {
       co_return contexts;
     }
     contexts.push_back(std::string(kDirtyBitmapPrefix) + snapshot.name);

@@ -19,7 +19,8 @@ class NbdServer {
       : options_(options),
         clock_(options.runtime.clock),
         config_(options.config.gateway),
-        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.gateway_name)),
+        volumes_(MakeVolumeClient(options.runtime, options.metadata, options.gateway_name,
+                                  options.listener_name)),
         exports_(clock_, options.metadata, *volumes_),
         shared_buffer_(clock_, config_.buffer_size) {}
 
@@ -62,7 +63,12 @@ class NbdServer {
     scope.Spawn(SetPromise(nbd::RunTransmission({clock_, stream, *negotiated, shared_buffer_,
                                                  config_, lease_scope_, grant_lease}),
                            first_result));
-    co_return co_await first_result.GetFuture();
+    const Result<> result = co_await first_result.GetFuture();
+    // Only kUnavailable can show that the client has closed its socket.
+    if (!result && !HasError(result, ErrorCode::kUnavailable)) {
+      negotiated->volume->MarkInterrupted();
+    }
+    co_return result;
   }
 
   Task<Result<nbd::NegotiatedExport>> NegotiateWithinTimeout(ByteStream& stream) {

@@ -21,7 +21,9 @@ struct NbdServerOptions {
   // If set, a client must use STARTTLS and present a certificate whose common name is in
   // VolumeRecord::allowed_clients. Otherwise every client can use every volume.
   std::optional<TlsContext> tls;
-  std::string gateway_name;  // See MakeVolumeClient.
+  // See MakeVolumeClient.
+  std::string gateway_name;
+  std::string listener_name;
 };
 
 // Serves every volume as an export. Never completes; destroying the task closes the connections.

@@ -33,9 +33,9 @@ Task<Result<>> RequestInput::CheckConnection() {
   if (!remainder_) {
     remainder_.emplace();
     std::string chunk(kChunkSize, '\0');
-    while (const Result<size_t> size = co_await stream_.ReadSome(chunk)) {
-      remainder_->append(chunk, 0, *size);
-    }
+    Result<size_t> size = 0;
+    for (; size; size = co_await stream_.ReadSome(chunk)) remainder_->append(chunk, 0, *size);
+    if (!EndsWithDisconnect(*remainder_)) co_return ForwardError(size);
   }
   co_return EndsWithDisconnect(*remainder_) ? Result<>() : MakeClosedError();
 }

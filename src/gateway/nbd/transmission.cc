@@ -302,7 +302,7 @@ class Transmission {
     } while (GetProgressSize() >= required_size || !options_.shared_buffer.has_waiters());
     spdlog::warn("disconnected NBD client {}: it is stalled and gateway.buffer_size is exhausted",
                  stream_.GetPeerAddress());
-    input_.Close();
+    InterruptConnection();
   }
 
   // A client resends the unanswered requests after it reconnects, but an error would reach its
@@ -311,6 +311,11 @@ class Transmission {
     if (stream_.IsOpen()) {
       spdlog::warn("disconnected NBD client {}: {}", stream_.GetPeerAddress(), error.message);
     }
+    InterruptConnection();
+  }
+
+  void InterruptConnection() {
+    volume_.MarkInterrupted();
     input_.Close();
   }
 

@@ -1,6 +1,5 @@
 // Fences and the list of connections, with the real controller, nodes and gateways on virtual time.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/export_name.h"
@@ -38,6 +37,16 @@ class ClusterConnectionTest : public testing::Test {
     gateway_.reset();
   }
   Result<> DeleteVolume() { return Await(GetLeader().DeleteVolume(kVolume)); }
+  std::string GetUniqueExportName(VolumeId volume) {
+    return MakeUniqueExportName(GetLeader().observation().volumes.at(volume).record).Format();
+  }
+  bool IsNameFencedByDeletion(bool is_forced) {
+    EXPECT_TRUE(Await(GetLeader().DeleteVolume(kVolume, is_forced)));
+    CreateVolume();
+    const auto opened = Await(gateway_->client->Open("share"));
+    EXPECT_TRUE(opened || HasError(opened, ErrorCode::kDetached));
+    return !opened;
+  }
 
   VirtualWorld world_;
   SimulatedCluster cluster_;
@@ -92,45 +101,133 @@ TEST_F(ClusterConnectionTest, ForcedDeletionFencesTheListedClientOfARestartedGat
   EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
 }
 
+TEST_F(ClusterConnectionTest, DeletionFencesTheUnlistedClientOfARestartedGateway) {
+  Connect();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  KillGateway();
+  gateway_.emplace(cluster_, "gateway:1");
+  EXPECT_TRUE(IsNameFencedByDeletion(/*is_forced=*/false));
+}
+
+TEST_F(ClusterConnectionTest, DeletionFencesTheClientOfAnInterruptedConnection) {
+  Connect();
+  connection_->MarkInterrupted();
+  connection_.reset();
+  EXPECT_TRUE(IsNameFencedByDeletion(/*is_forced=*/false));
+}
+
+TEST_F(ClusterConnectionTest, ClientThatReconnectedWroteAndClosedCausesNoFence) {
+  Connect();
+  KillGateway();
+  gateway_.emplace(cluster_, "gateway:1");
+  Connect();
+  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  connection_.reset();
+  EXPECT_FALSE(IsNameFencedByDeletion(/*is_forced=*/false));
+}
+
+TEST_F(ClusterConnectionTest, IdentityTokenOpensOnlyItsVolumeUntilAFence) {
+  const std::string first_name = GetUniqueExportName(kVolume);
+  connection_ = Await(gateway_->client->Open(first_name)).value();
+  EXPECT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  connection_.reset();
+  ASSERT_FALSE(IsNameFencedByDeletion(/*is_forced=*/false));
+  EXPECT_TRUE(HasError(Await(gateway_->client->Open(first_name)), ErrorCode::kDetached));
+
+  const std::string second_name = GetUniqueExportName(kVolume + 1);
+  connection_ = Await(gateway_->client->Open(second_name)).value();
+  ASSERT_TRUE(Await(GetLeader().FenceVolume(kVolume + 1)));
+  EXPECT_TRUE(HasError(Await(connection_->WriteZeros(kFirstSector)), ErrorCode::kDetached));
+  EXPECT_TRUE(HasError(Await(gateway_->client->Open(second_name)), ErrorCode::kDetached));
+}
+
+// The gateway is isolated, and another host has started one with its name.
+class OrphanedConnectionTest : public ClusterConnectionTest {
+ protected:
+  OrphanedConnectionTest() {
+    Connect();
+    world_.fabric().Isolate("gateway:1");
+    other_.client = MakeVolumeClient(other_.process.runtime(), other_.metadata, "gateway:1");
+    world_.RunFor(1min);
+  }
+
+  SimulatedGateway other_{cluster_, "gateway:2"};
+};
+
+TEST_F(OrphanedConnectionTest, DeletionNeedsForceAndFencesTheName) {
+  EXPECT_TRUE(HasError(DeleteVolume(), ErrorCode::kConflict));
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
+  CreateVolume();
+  EXPECT_TRUE(HasError(Await(other_.client->Open("share")), ErrorCode::kDetached));
+}
+
+TEST_F(OrphanedConnectionTest, LaterWriterPermitsDeletion) {
+  ASSERT_TRUE(Await(Await(other_.client->Open("share")).value()->WriteZeros(kFirstSector)));
+  EXPECT_TRUE(DeleteVolume());
+}
+
+TEST_F(OrphanedConnectionTest, FencePermitsDeletion) {
+  ASSERT_TRUE(Await(GetLeader().FenceVolume(kVolume)));
+  EXPECT_TRUE(DeleteVolume());
+}
+
+TEST_F(OrphanedConnectionTest, ReturningGatewayPermitsDeletionOnceItsClientHasClosed) {
+  connection_.reset();
+  world_.fabric().Reconnect("gateway:1");
+  world_.RunFor(1min);
+  EXPECT_TRUE(DeleteVolume());
+}
+
 class IncompleteRestoreTest : public ClusterConnectionTest {
  protected:
   IncompleteRestoreTest() {
     EXPECT_TRUE(Await(GetLeader().UpdateVolume(kVolume, {.is_restoring = true})));
     world_.RunFor(5s);
-    Connect();
   }
 
-  bool IsNameFencedByForcedDeletion() {
-    EXPECT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
-    CreateVolume();
-    const auto opened = Await(gateway_->client->Open("share"));
-    EXPECT_TRUE(opened || HasError(opened, ErrorCode::kDetached));
-    return !opened;
+  void StartRestore() {
+    restore_ = Await(gateway_->client->Open(GetUniqueExportName(kVolume))).value();
+    ASSERT_TRUE(Await(restore_->WriteZeros(kFirstSector)));
   }
+  Task<> OpenByName() { connection_ = (co_await gateway_->client->Open("share")).value(); }
+
+  std::unique_ptr<VolumeConnection> restore_;
 };
 
 TEST_F(IncompleteRestoreTest, ConnectionOfTheRestoreCausesNoFence) {
-  ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
-  EXPECT_FALSE(IsNameFencedByForcedDeletion());
+  StartRestore();
+  EXPECT_FALSE(IsNameFencedByDeletion(/*is_forced=*/true));
 }
 
-TEST_F(IncompleteRestoreTest, ReaderIsFenced) { EXPECT_TRUE(IsNameFencedByForcedDeletion()); }
+TEST_F(IncompleteRestoreTest, ReaderIsFenced) {
+  Connect();
+  EXPECT_TRUE(IsNameFencedByDeletion(/*is_forced=*/true));
+}
 
-// Expected failure: journal/bug-tls-client-writes-recreated-volume.md.
-TEST_F(IncompleteRestoreTest, ClientThatConnectedWithoutTheStoreIsFenced) {
+TEST_F(IncompleteRestoreTest, WriterThatPrecedesTheRestoreIsFenced) {
+  Connect();
   ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
+  EXPECT_TRUE(IsNameFencedByDeletion(/*is_forced=*/true));
+}
+
+TEST_F(IncompleteRestoreTest, ClientThatConnectsWithoutTheStoreWaitsUntilItIsListed) {
+  StartRestore();
   world_.fabric().Partition("gateway:1", MemoryMetadataServer::kAddress);
-  const auto unlisted = Await(gateway_->client->Open("share")).value();
-  ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, /*is_forced=*/true)));
-  CreateVolume();
-  const bool is_fenced = GetLeader().observation().volumes.at(kVolume + 1).record.fence_token != 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fenced), "is_fenced");
+  TaskScope scope;
+  scope.Spawn(OpenByName());
+  world_.RunFor(1min);
+  EXPECT_EQ(connection_, nullptr);
+  world_.fabric().HealPartitions();
+  world_.RunFor(1min);
+  EXPECT_NE(connection_, nullptr);
+  EXPECT_TRUE(IsNameFencedByDeletion(/*is_forced=*/true));
 }
 
 TEST_F(IncompleteRestoreTest, LaterWriterIsFenced) {
+  StartRestore();
   Connect();
   ASSERT_TRUE(Await(connection_->WriteZeros(kFirstSector)));
-  EXPECT_TRUE(IsNameFencedByForcedDeletion());
+  EXPECT_TRUE(IsNameFencedByDeletion(/*is_forced=*/true));
 }
 
 TEST_F(ClusterConnectionTest, SilentGatewayPreventsDeletionUntilItRestarts) {
