@@ -69,7 +69,11 @@ bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
   const bool is_segment_full = stored_size + kMaxGroupPaddingSize > GetOpenSegmentSpace() ||
                                min_record_space_ > GetOpenRecordSpace();
   if (group_.records.empty()) {
-    if (is_segment_full) SwitchSegment();
+    if (is_segment_full) {
+      // Recovery trusts the records of a summary, and only committed records pin their segment.
+      if (uncommitted_group_count_ > 0) return false;
+      SwitchSegment();
+    }
   } else if (is_segment_full || stored_size + kMaxGroupPaddingSize > kMaxGroupSize) {
     return false;
   }
@@ -84,7 +88,7 @@ bool LogWriter::TryAddRecord(RecordDescriptor descriptor, const Payload& data) {
   return true;
 }
 
-std::vector<WritePiece> LogWriter::FinishGroup() {
+SealedGroup LogWriter::SealGroup() {
   group_.log_sector = (head_.offset + group_data_.size()) / kSectorSize;
   const Payload frame = encoder_.EncodeFrame(index_.segments().open_segment()->nonce, group_);
   // The frame is stored twice: after the data, and in the summary.
@@ -92,23 +96,26 @@ std::vector<WritePiece> LogWriter::FinishGroup() {
   head_.summary.Append(frame);
   group_data_.Append(frame);
   group_pieces_.push_back({head_.offset, PadToPhysicalSector(std::exchange(group_data_, {}))});
-  head_.offset += group_pieces_.back().data.size();
+  const uint64_t size = group_pieces_.back().data.size();
+  head_.offset += size;
   if (head_.offset > head_.reserved_end) {
     const ByteRange segment = geometry_.GetSegmentRange(index_.segments().open_segment()->index);
     head_.reserved_end = segment.offset + (kReservationFactor * (head_.offset - segment.offset));
     std::ranges::move(EncodeTable(), std::back_inserter(group_pieces_));
   }
-  return std::exchange(group_pieces_, {});
+  ++uncommitted_group_count_;
+  group_stored_size_ = 0;
+  const bool has_table = group_pieces_.size() > 1;
+  return {std::exchange(group_pieces_, {}), std::exchange(group_.records, {}), size, has_table};
 }
 
-void LogWriter::CommitGroup() {
-  for (const RecordDescriptor& record : group_.records) {
+void LogWriter::CommitGroup(std::span<const RecordDescriptor> records) {
+  for (const RecordDescriptor& record : records) {
     if (LogStream* stream = index_.FindStream(record.key)) {
       index_.AddRecord(*stream, record);
     }
   }
-  group_.records.clear();
-  group_stored_size_ = 0;
+  --uncommitted_group_count_;
 }
 
 bool LogWriter::IsTableStale() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "logger/log_index.h"
@@ -13,8 +14,18 @@ namespace spindown {
 // An upper bound of the segment space that the records of `request` take.
 uint64_t GetMaxStoredSize(const AppendLogRequest& request);
 
+struct SealedGroup {
+  std::vector<WritePiece> pieces;
+  std::vector<RecordDescriptor> records;
+  uint64_t size = 0;  // In its segment.
+  // The pieces include a segment table, because the group opens a segment or exceeds the
+  // reservation. No other write of the log may be in flight with such a group. All other groups lie
+  // within the stored reservation, where a recovery finds them whichever of them are torn.
+  bool has_table = false;
+};
+
 // Lays records out in groups and segments, and accounts for the free space. It performs no I/O: the
-// caller makes the pieces of each group or table durable before it starts the next one.
+// caller writes the pieces of each group or table, and never two tables at a time.
 class LogWriter {
  public:
   // A segment takes only so many records that the index of a full log fits in `max_index_size`.
@@ -38,15 +49,16 @@ class LogWriter {
   bool HasGroupSpace(uint64_t stored_size) const {
     return !HasGroup() || group_stored_size_ + stored_size <= max_group_size_;
   }
-  // Adds a record to the current group and completes its descriptor. Returns false if the group
-  // fills its segment, which an empty one never does. Requires that the record's append is within
-  // the available size.
+  // Adds a record to the current group and completes its descriptor. Returns false if the group or
+  // its segment is full. An empty group then switches the segment instead, unless a sealed group is
+  // uncommitted. Requires that the record's append is within the available size.
   bool TryAddRecord(RecordDescriptor descriptor, const Payload& data);
   bool HasGroup() const { return !group_.records.empty(); }
-  // Returns the writes of the current group. Requires HasGroup().
-  std::vector<WritePiece> FinishGroup();
-  // Adds the finished group, now durable, to the index. Records of removed streams are skipped.
-  void CommitGroup();
+  // Ends the current group. Requires HasGroup().
+  SealedGroup SealGroup();
+  // Adds the records of the oldest uncommitted group, now durable, to the index. Records of removed
+  // streams are skipped.
+  void CommitGroup(std::span<const RecordDescriptor> records);
 
   // True if the stored table lists so many freed segments that they would slow down a recovery.
   bool IsTableStale() const;
@@ -67,6 +79,7 @@ class LogWriter {
   Runtime& runtime_;
   LogHead head_;
   uint64_t sealed_count_ = 0;
+  uint32_t uncommitted_group_count_ = 0;
   uint64_t freed_count_in_table_ = 0;
 
   FrameEncoder encoder_;

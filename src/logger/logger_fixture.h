@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "logger/held_write_device_fixture.h"
 #include "logger/logger.h"
 #include "runtime/virtual/virtual_process.h"
 #include "simulator/hardware/simulated_disks.h"
@@ -19,11 +20,12 @@ struct LoggerProcess {
                 uint64_t max_index_size)
       : process(world, "logger:1", &storage),
         disks(std::make_unique<SimulatedDisks>(process.runtime(), config)),
+        device(disks->GetDisk(0).GetLogRegion()),
         server(process.network()),
         fence(boot_id),
         logger({.runtime = process.runtime(),
                 .config = config.logger,
-                .device = disks->GetDisk(0).GetLogRegion(),
+                .device = device,
                 .fence = fence,
                 .log_filled = log_filled,
                 .handle_state_change = [] {},
@@ -36,6 +38,7 @@ struct LoggerProcess {
 
   VirtualProcess process;
   std::unique_ptr<SimulatedDisks> disks;
+  HeldWriteDevice device;
   RpcServer server;
   EpochFence fence;
   WaitQueue log_filled;
