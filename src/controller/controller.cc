@@ -29,7 +29,8 @@ void Controller::RegisterHeartbeatHandler() {
 }
 
 Controller::Controller(ControllerOptions options)
-    : history_guard_(options.metadata, options.runtime.clock),
+    : batches_(options.metadata, options.runtime, BatchedOperations::kOnlyReads),
+      history_guard_(batches_, options.runtime.clock),
       options_{options.runtime,
                history_guard_,
                options.bmc,

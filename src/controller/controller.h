@@ -4,6 +4,7 @@
 
 #include "controller/election/election.h"
 #include "controller/leader.h"
+#include "metadata/batching_store.h"
 #include "metadata/history_guard.h"
 #include "rpc/rpc.h"
 
@@ -34,6 +35,7 @@ class Controller {
   Task<> WatchForSuccessor(WaitQueue& term_ended);
   Task<> StartLeader(WaitQueue& term_ended);
 
+  BatchingStore batches_;
   HistoryGuard history_guard_;
   ControllerOptions options_;  // Its metadata store is `history_guard_`.
   WallTime start_time_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "metadata/cluster_record.h"
 #include "metadata/history_records.h"
@@ -23,6 +24,7 @@ constexpr size_t kRestoreIndex = 1;
 constexpr size_t kLeaderIndex = 2;
 constexpr size_t kRenewalIndex = 3;
 constexpr size_t kRollbackIndex = 4;
+constexpr size_t kMarkerCount = 5;
 
 std::vector<std::string> ListMarkerKeys() {
   return {MakeKey<ClusterRecord>(""), MakeKey<RestoreRecord>(""), MakeKey<LeaderRecord>(""),
@@ -62,22 +64,46 @@ std::string FindRollbackEvidence(const Markers& known, const Markers& current) {
 }  // namespace
 
 Task<Result<KeyValue>> HistoryGuard::Get(std::string key) {
-  if (has_ended_) co_return EndHistory();
-  // A concurrent operation can return newer markers than this read.
-  const Markers known = markers_;
-  std::vector<std::string> keys = ListMarkerKeys();
-  keys.insert(keys.begin(), std::move(key));
-  Result<Markers> current = co_await store_.GetBatch(std::move(keys));
-  if (!current) co_return HandleError(current.error());
-  KeyValue entry = std::move(current->front());
-  current->erase(current->begin());
-  if (has_ended_ || (node_ && (*current)[kRollbackIndex].revision != 0) ||
-      (!markers_.empty() && !HasSameOrigin(markers_, *current)) ||
-      (!known.empty() && !FindRollbackEvidence(known, *current).empty())) {
-    co_return EndHistory();
+  Result<std::vector<KeyValue>> entries = co_await ReadWithMarkers({std::move(key)});
+  if (!entries) co_return ForwardError(entries);
+  co_return std::move(entries->front());
+}
+
+Task<Result<std::vector<KeyValue>>> HistoryGuard::GetBatch(std::vector<std::string> keys) {
+  constexpr size_t kMaxKeyCount = Transaction::kMaxOperationCount - kMarkerCount;
+  std::vector<KeyValue> entries;
+  for (std::span remaining = keys; !remaining.empty();) {
+    const std::span part = remaining.first(std::min(remaining.size(), kMaxKeyCount));
+    Result<std::vector<KeyValue>> read = co_await ReadWithMarkers({part.begin(), part.end()});
+    if (!read) co_return read;
+    std::ranges::move(*read, std::back_inserter(entries));
+    remaining = remaining.subspan(part.size());
   }
-  AdvanceMarkers(*current);
-  co_return entry;
+  co_return entries;
+}
+
+Task<Result<std::vector<KeyValue>>> HistoryGuard::ReadWithMarkers(std::vector<std::string> keys) {
+  const size_t key_count = keys.size();
+  std::ranges::move(ListMarkerKeys(), std::back_inserter(keys));
+  while (!has_ended_) {
+    // A concurrent operation can return newer markers than this read.
+    const Markers known = markers_;
+    Result<std::vector<KeyValue>> entries = co_await store_.GetBatch(keys);
+    if (!entries) co_return HandleError(entries.error());
+    const std::span marker_entries = std::span(*entries).subspan(key_count);
+    const Markers current(marker_entries.begin(), marker_entries.end());
+    if (has_ended_ || (node_ && current[kRollbackIndex].revision != 0)) break;
+    if (!markers_.empty() && !HasSameOrigin(markers_, current)) {
+      // A read from before this process was bound can predate the ClusterRecord.
+      if (known.empty()) continue;
+      break;
+    }
+    if (!known.empty() && !FindRollbackEvidence(known, current).empty()) break;
+    AdvanceMarkers(current);
+    entries->resize(key_count);
+    co_return entries;
+  }
+  co_return EndHistory();
 }
 
 Task<Result<KeyValue>> HistoryGuard::GetConfirmed(std::string key) {

@@ -26,6 +26,8 @@ class HistoryGuard final : public MetadataStore {
 
   Task<Result<KeyValue>> Get(std::string key) override;
   Task<Result<KeyValue>> GetConfirmed(std::string key) override;
+  // Accepts any number of `keys`.
+  Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override;
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
@@ -39,6 +41,7 @@ class HistoryGuard final : public MetadataStore {
  private:
   using Markers = std::vector<KeyValue>;
 
+  Task<Result<std::vector<KeyValue>>> ReadWithMarkers(std::vector<std::string> keys);
   Task<Result<Markers>> ReadConfirmedMarkers();
   Task<Result<std::string>> ReportHistoryEnd();
   void AdvanceMarkers(const Markers& markers);

@@ -12,4 +12,12 @@ Task<Result<std::vector<KeyValue>>> MetadataStore::GetBatch(std::vector<std::str
   co_return entries;
 }
 
+Task<Result<CommitOutcomes>> MetadataStore::CommitBatch(std::vector<Transaction> transactions) {
+  CommitOutcomes outcomes;
+  for (Transaction& transaction : transactions) {
+    outcomes.push_back(co_await Commit(std::move(transaction)));
+  }
+  co_return outcomes;
+}
+
 }  // namespace spindown

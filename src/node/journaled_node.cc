@@ -1,5 +1,6 @@
 #include "node/journaled_node.h"
 
+#include "metadata/batching_store.h"
 #include "metadata/cluster_record.h"
 #include "metadata/history_guard.h"
 #include "metadata/journal/journaled_store.h"
@@ -22,7 +23,8 @@ class JournaledNode final : public Node {
     const auto identity = co_await ReadDirectoryIdentity(options_.runtime.storage);
     if (!identity) co_return ForwardError(identity);
     node_ = *identity ? (*identity)->node : options_.id;
-    HistoryGuard guard(options_.metadata, options_.runtime.clock, node_);
+    BatchingStore batches(options_.metadata, options_.runtime);
+    HistoryGuard guard(batches, options_.runtime.clock, node_);
     options_.metadata = guard;
     const Promise<Result<>> outcome;
     TaskScope tasks;

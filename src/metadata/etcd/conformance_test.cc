@@ -181,6 +181,41 @@ TYPED_TEST(MetadataConformanceTest, ComparisonCanAllowAHigherRevision) {
   EXPECT_FALSE(has_at_least("missing", 1));
 }
 
+TYPED_TEST(MetadataConformanceTest, EachTransactionOfABatchHasItsOwnOutcome) {
+  const Revision revision = this->CommitTransaction({.puts = {{"shared", ""}, {"b", ""}}}).value();
+  const auto commit_creations = [&](Revision shared_revision) {
+    std::vector<Transaction> batch;
+    for (const char* key : {"a", "b", "c"}) {
+      batch.push_back({{{"shared", shared_revision}, {key, 0}}, {{key, "new"}}});
+    }
+    return this->backend.RunTask(this->backend.store->CommitBatch(batch)).value();
+  };
+  for (const Result<Revision>& outcome : commit_creations(revision - 1)) {
+    EXPECT_TRUE(HasError(outcome, ErrorCode::kConflict));
+  }
+  const CommitOutcomes outcomes = commit_creations(revision);
+  EXPECT_EQ(outcomes[0].value(), revision + 1);
+  EXPECT_TRUE(HasError(outcomes[1], ErrorCode::kConflict));
+  EXPECT_EQ(outcomes[2].value(), revision + 1);
+  EXPECT_THAT(this->ListEntries(""),
+              ElementsAre(FieldsAre("a", "new", revision + 1), FieldsAre("b", "", revision),
+                          FieldsAre("c", "new", revision + 1), FieldsAre("shared", "", revision)));
+}
+
+TYPED_TEST(MetadataConformanceTest, LargestBatchOfTransactionsIsAccepted) {
+  constexpr size_t kCount = Transaction::kMaxBatchedOperationCount;
+  std::vector<Transaction> batch(kCount);
+  for (size_t index = 0; index < kCount * kCount; ++index) {
+    const std::string key = std::to_string(index);
+    batch[index / kCount].comparisons.push_back({key, 0});
+    batch[index / kCount].puts.push_back({key, ""});
+  }
+  const CommitOutcomes outcomes =
+      this->backend.RunTask(this->backend.store->CommitBatch(batch)).value();
+  EXPECT_TRUE(std::ranges::all_of(outcomes, &Result<Revision>::has_value));
+  EXPECT_EQ(this->ListEntries("").size(), kCount * kCount);
+}
+
 using EtcdLimitTest = MetadataConformanceTest<EtcdBackend>;
 
 // etcd refuses the first size, and its gRPC server the second.

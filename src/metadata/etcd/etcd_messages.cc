@@ -21,6 +21,10 @@ std::string FormatChecksum(std::string_view key, std::string_view value) {
   return fmt::format("{}{:08x}", kChecksumMarker, ComputeCrc32c(value, ComputeCrc32c(key)));
 }
 
+struct ChecksumError : std::invalid_argument {
+  using std::invalid_argument::invalid_argument;
+};
+
 // The four functions below throw std::exception on malformed input.
 
 std::string DecodeBytes(const json& object, const char* name) {
@@ -45,14 +49,39 @@ KeyValue DecodeEntry(const json& object) {
   const std::string stored = DecodeBytes(object, "value");
   entry.value = RemoveEtcdChecksum(stored);
   if (!stored.ends_with(FormatChecksum(entry.key, entry.value))) {
-    throw std::invalid_argument(
-        fmt::format("checksum mismatch for key {}", absl::CEscape(entry.key)));
+    throw ChecksumError(fmt::format("checksum mismatch for key {}", absl::CEscape(entry.key)));
   }
   return entry;
 }
 
 std::unexpected<Error> MakeDecodeError(const std::exception& cause) {
   return MakeError(ErrorCode::kUnavailable, "malformed response from etcd: {}", cause.what());
+}
+
+std::unexpected<Error> MakeConflictError() {
+  return MakeError(ErrorCode::kConflict, "a compared metadata key was modified concurrently");
+}
+
+json BuildTransactionRequest(const Transaction& transaction, const std::string& key_prefix) {
+  json comparisons = json::array();
+  for (const auto& [key, expected_revision, allows_higher_revision] : transaction.comparisons) {
+    const Revision operand = allows_higher_revision ? expected_revision - 1 : expected_revision;
+    comparisons.push_back({{"key", Base64Escape(key_prefix + key)},
+                           {"target", "MOD"},
+                           {"result", allows_higher_revision ? "GREATER" : "EQUAL"},
+                           {"mod_revision", std::to_string(operand)}});
+  }
+  json operations = json::array();
+  for (const auto& [key, value] : transaction.puts) {
+    const std::string full_key = key_prefix + key;
+    operations.emplace_back()["request_put"] = {
+        {"key", Base64Escape(full_key)},
+        {"value", Base64Escape(value + FormatChecksum(full_key, value))}};
+  }
+  for (const std::string& key : transaction.deletes) {
+    operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);
+  }
+  return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
 }
 
 }  // namespace
@@ -92,25 +121,26 @@ std::string EncodeEtcdBatchRead(const std::vector<std::string>& keys,
 }
 
 std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix) {
-  json comparisons = json::array();
-  for (const auto& [key, expected_revision, allows_higher_revision] : transaction.comparisons) {
-    const Revision operand = allows_higher_revision ? expected_revision - 1 : expected_revision;
-    comparisons.push_back({{"key", Base64Escape(key_prefix + key)},
-                           {"target", "MOD"},
-                           {"result", allows_higher_revision ? "GREATER" : "EQUAL"},
-                           {"mod_revision", std::to_string(operand)}});
+  return BuildTransactionRequest(transaction, key_prefix).dump();
+}
+
+std::string EncodeEtcdTransactionBatch(std::vector<Transaction> transactions,
+                                       const std::string& key_prefix) {
+  Transaction common{.comparisons = transactions.front().comparisons};
+  const auto is_in = [](const Transaction& transaction, const Transaction::Comparison& comparison) {
+    return std::ranges::count(transaction.comparisons, comparison) > 0;
+  };
+  for (const Transaction& transaction : transactions) {
+    std::erase_if(common.comparisons,
+                  [&](const auto& entry) { return !is_in(transaction, entry); });
   }
-  json operations = json::array();
-  for (const auto& [key, value] : transaction.puts) {
-    const std::string full_key = key_prefix + key;
-    operations.emplace_back()["request_put"] = {
-        {"key", Base64Escape(full_key)},
-        {"value", Base64Escape(value + FormatChecksum(full_key, value))}};
+  json request = BuildTransactionRequest(common, key_prefix);
+  for (Transaction& transaction : transactions) {
+    std::erase_if(transaction.comparisons, [&](const auto& entry) { return is_in(common, entry); });
+    request["success"].emplace_back()["request_txn"] =
+        BuildTransactionRequest(transaction, key_prefix);
   }
-  for (const std::string& key : transaction.deletes) {
-    operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);
-  }
-  return json{{"compare", std::move(comparisons)}, {"success", std::move(operations)}}.dump();
+  return request.dump();
 }
 
 Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
@@ -125,6 +155,8 @@ Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
     }
   }
   return range;
+} catch (const ChecksumError& cause) {
+  return MakeError(ErrorCode::kCorrupt, "{}", MakeDecodeError(cause).error().message);
 } catch (const std::exception& cause) {
   return MakeDecodeError(cause);
 }
@@ -133,7 +165,21 @@ Result<Revision> DecodeEtcdTransaction(std::string_view body) try {
   const json response = json::parse(body);
   const Revision revision = DecodeStoreRevision(response);
   if (response.value("succeeded", false)) return revision;
-  return MakeError(ErrorCode::kConflict, "a compared metadata key was modified concurrently");
+  return MakeConflictError();
+} catch (const std::exception& cause) {
+  return MakeDecodeError(cause);
+}
+
+Result<CommitOutcomes> DecodeEtcdTransactionBatch(std::string_view body, size_t count) try {
+  const json response = json::parse(body);
+  const Revision revision = DecodeStoreRevision(response);
+  CommitOutcomes outcomes(count, MakeConflictError());
+  if (!response.value("succeeded", false)) return outcomes;
+  for (size_t index = 0; index < count; ++index) {
+    const json& nested = response.at("responses").at(index).at("response_txn");
+    if (nested.value("succeeded", false)) outcomes[index] = revision;
+  }
+  return outcomes;
 } catch (const std::exception& cause) {
   return MakeDecodeError(cause);
 }

@@ -38,10 +38,16 @@ std::string EncodeEtcdRange(const EtcdRangeRequest& request);
 std::string EncodeEtcdBatchRead(const std::vector<std::string>& keys,
                                 const std::string& key_prefix);
 std::string EncodeEtcdTransaction(const Transaction& transaction, const std::string& key_prefix);
+// One nested transaction for each of `transactions`, which must not be empty. The outer one has the
+// comparisons that all of them share.
+std::string EncodeEtcdTransactionBatch(std::vector<Transaction> transactions,
+                                       const std::string& key_prefix);
 
-// Both fail with kUnavailable if `body` is malformed or a value is corrupt. The second fails with
-// kConflict if a comparison failed. The first also decodes the response to a batch read.
+// All three fail with kUnavailable if `body` is malformed.
+// Also decodes the response to a batch read. Fails with kCorrupt if a value has a wrong checksum.
 Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body);
+// Fails with kConflict if a comparison failed.
 Result<Revision> DecodeEtcdTransaction(std::string_view body);
+Result<CommitOutcomes> DecodeEtcdTransactionBatch(std::string_view body, size_t count);
 
 }  // namespace spindown

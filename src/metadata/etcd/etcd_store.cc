@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "base/result_macros.h"
 #include "http/http_client.h"
+#include "metadata/etcd/etcd_endpoint.h"
 #include "metadata/etcd/etcd_messages.h"
 #include "runtime/future.h"
 #include "runtime/semaphore.h"
@@ -23,13 +25,15 @@ constexpr Duration kQueueTimeout = 3s;
 constexpr Duration kMinHedgeDelay = 200ms;
 constexpr int kHedgeLatencyFactor = 4;
 constexpr int kLatencySampleCount = 16;
+// The budget of hedged attempts is a token bucket.
+constexpr Duration kHedgeInterval = 500ms;
+constexpr int kMaxHedgeBurst = 8;
 // A transaction goes only to an endpoint that has responded this recently.
 constexpr Duration kMaxResponseAge = 500ms;
 constexpr uint32_t kPageSize = 1000;
 // A page is slow and costly, so its timeout and its hedge delay are longer by this factor.
 constexpr int kPageTimeoutFactor = 6;
-// Each needs its own connection, whose TLS handshake costs etcd far more than a request.
-constexpr uint64_t kMaxConcurrentOperations = 8;
+constexpr uint64_t kMaxConcurrentOperations = EtcdEndpoint::kMaxConnectionCount;
 constexpr size_t kMaxQuotedBodySize = 200;
 constexpr const char* kRangePath = "/v3/kv/range";
 constexpr const char* kTransactionPath = "/v3/kv/txn";
@@ -44,6 +48,10 @@ bool IsPermanentRefusal(const HttpResponse& response) {
          });
 }
 
+void AddLatencySample(Duration& average, Duration latency) {
+  average += (latency - average) / kLatencySampleCount;
+}
+
 class EtcdStore final : public MetadataStore {
  public:
   EtcdStore(EventLoop& loop, EtcdOptions options)
@@ -51,7 +59,11 @@ class EtcdStore final : public MetadataStore {
         options_(std::move(options)),
         client_(HttpClient::Create(loop, options_.tls)),
         // Spreads the processes of a cluster over the members.
-        endpoint_index_(getpid() % options_.endpoints.size()) {}
+        endpoint_index_(getpid() % options_.endpoints.size()) {
+    for (const std::string& endpoint : options_.endpoints) {
+      members_.emplace_back(clock_, *client_, endpoint);
+    }
+  }
 
   Task<Result<KeyValue>> Get(std::string key) override {
     Result<EtcdRangeResponse> range = co_await ReadRange({.key = options_.key_prefix + key});
@@ -108,20 +120,25 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<Result<Revision>> Commit(Transaction transaction) override {
-    const Result<Semaphore::Permit> permit = co_await AcquireSlot();
-    if (!permit) co_return ForwardError(permit);
-    const TimePoint deadline = clock_.GetTime() + kOperationTimeout;
-    // A transaction cannot fail over, because it may have been applied. A read can, and so selects
-    // a member that has a quorum.
-    if (clock_.GetTime() >= endpoint_expiry_) {
-      const auto probed = co_await ProbeEndpoints(GetHedgeDelay());
-      if (!probed) co_return ForwardError(probed);
+    const Result<std::string> body =
+        co_await SendTransaction(EncodeEtcdTransaction(transaction, options_.key_prefix));
+    if (!body) co_return ForwardError(body);
+    Result<Revision> revision = DecodeEtcdTransaction(*body);
+    highest_revision_ = std::max(highest_revision_, revision.value_or(0));
+    co_return revision;
+  }
+
+  Task<Result<CommitOutcomes>> CommitBatch(std::vector<Transaction> transactions) override {
+    const size_t count = transactions.size();
+    const Result<std::string> body = co_await SendTransaction(
+        EncodeEtcdTransactionBatch(std::move(transactions), options_.key_prefix));
+    if (!body) co_return ForwardError(body);
+    Result<CommitOutcomes> outcomes = DecodeEtcdTransactionBatch(*body, count);
+    if (!outcomes) co_return outcomes;
+    for (const Result<Revision>& revision : *outcomes) {
+      highest_revision_ = std::max(highest_revision_, revision.value_or(0));
     }
-    const Promise<Result<Revision>> outcome;
-    TaskScope requests;
-    requests.Spawn(DetectLostTransaction(outcome));
-    requests.Spawn(PostTransaction(std::move(transaction), deadline, outcome));
-    co_return co_await outcome.GetFuture();
+    co_return outcomes;
   }
 
   bool ClearRevisionDecrease() override {
@@ -145,7 +162,7 @@ class EtcdStore final : public MetadataStore {
   };
 
   // The wait does not count against kOperationTimeout. Otherwise, under overload, each request
-  // would start just before its deadline, time out, and cost its connection.
+  // would start just before its deadline, and time out.
   Task<Result<Semaphore::Permit>> AcquireSlot() {
     const TimePoint deadline = clock_.GetTime() + kQueueTimeout;
     Semaphore::Permit permit = co_await operation_slots_.Acquire();
@@ -158,8 +175,11 @@ class EtcdStore final : public MetadataStore {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
     const int factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
-    co_return co_await SendHedgedRead(kRangePath, EncodeEtcdRange(request),
-                                      factor * GetHedgeDelay(), factor * kOperationTimeout);
+    Result<EtcdRangeResponse> range = co_await SendHedgedRead(
+        kRangePath, EncodeEtcdRange(request), factor * GetHedgeDelay(), factor * kOperationTimeout);
+    // A member that has not answered can have the intact value.
+    if (HasError(range, ErrorCode::kCorrupt)) range.error().code = ErrorCode::kUnavailable;
+    co_return range;
   }
 
   Task<Result<EtcdRangeResponse>> ProbeEndpoints(Duration hedge_delay) {
@@ -171,29 +191,56 @@ class EtcdStore final : public MetadataStore {
     return std::max(kMinHedgeDelay, kHedgeLatencyFactor * average_latency_);
   }
 
-  Task<> PostTransaction(Transaction transaction, TimePoint deadline,
-                         Promise<Result<Revision>> outcome) {
-    const Result<std::string> body =
-        co_await PostRequest(endpoint_index_, kTransactionPath,
-                             EncodeEtcdTransaction(transaction, options_.key_prefix), deadline);
-    Result<Revision> revision = body ? DecodeEtcdTransaction(*body) : ForwardError(body);
-    highest_revision_ = std::max(highest_revision_, revision.value_or(0));
-    outcome.SetValue(std::move(revision));
+  // Returns the body of the response.
+  Task<Result<std::string>> SendTransaction(std::string body) {
+    const Result<Semaphore::Permit> permit = co_await AcquireSlot();
+    if (!permit) co_return ForwardError(permit);
+    const TimePoint deadline = clock_.GetTime() + kOperationTimeout;
+    // A transaction cannot fail over, because it may have been applied. A read can, and so selects
+    // a member that has a quorum.
+    if (clock_.GetTime() >= endpoint_expiry_) {
+      const auto probed = co_await ProbeEndpoints(GetHedgeDelay());
+      if (!probed) co_return ForwardError(probed);
+    }
+    const Promise<Result<std::string>> outcome;
+    TaskScope requests;
+    requests.Spawn(DetectLostTransaction(outcome));
+    requests.Spawn(PostTransaction(std::move(body), deadline, outcome));
+    co_return co_await outcome.GetFuture();
+  }
+
+  Task<> PostTransaction(std::string body, TimePoint deadline,
+                         Promise<Result<std::string>> outcome) {
+    const TimePoint start_time = clock_.GetTime();
+    Result<std::string> response =
+        co_await PostRequest(endpoint_index_, kTransactionPath, std::move(body), deadline);
+    if (response) AddLatencySample(average_commit_latency_, clock_.GetTime() - start_time);
+    outcome.SetValue(std::move(response));
   }
 
   // A transaction gets no response if its member fails silently, or has forwarded it to a leader
   // that no longer leads.
-  Task<> DetectLostTransaction(Promise<Result<Revision>> outcome) {
+  Task<> DetectLostTransaction(Promise<Result<std::string>> outcome) {
     const std::pair route(endpoint_index_, raft_term_);
-    for (Duration delay = 2 * GetHedgeDelay(); route == std::pair(endpoint_index_, raft_term_);
-         delay *= 2) {
+    for (Duration delay =
+             std::max(2 * GetHedgeDelay(), kHedgeLatencyFactor * average_commit_latency_);
+         route == std::pair(endpoint_index_, raft_term_); delay *= 2) {
       co_await clock_.SleepFor(delay);
       std::ignore = co_await ProbeEndpoints(delay);
     }
     outcome.SetValue(MakeError(ErrorCode::kUnavailable, "etcd failed over during a transaction"));
   }
 
-  // Starts an attempt at the next endpoint after each failure and after each `hedge_delay`.
+  bool TakeHedgeToken() {
+    const TimePoint now = clock_.GetTime();
+    hedge_budget_time_ = std::max(hedge_budget_time_, now - (kMaxHedgeBurst * kHedgeInterval));
+    if (hedge_budget_time_ + kHedgeInterval > now) return false;
+    hedge_budget_time_ += kHedgeInterval;
+    return true;
+  }
+
+  // Starts an attempt at the next endpoint after each failure and, within the budget, after each
+  // `hedge_delay`.
   Task<Result<EtcdRangeResponse>> SendHedgedRead(std::string path, std::string body,
                                                  Duration hedge_delay, Duration timeout) {
     const size_t endpoint_count = options_.endpoints.size();
@@ -207,7 +254,10 @@ class EtcdStore final : public MetadataStore {
       const size_t failure_count = read.failure_count;
       attempts.Spawn(PostReadAttempt((first_index + attempt) % endpoint_count, read));
       if (read.response || read.failure_count > failure_count) continue;
-      co_await clock_.WaitFor(read.attempt_completed, hedge_delay);
+      while (!co_await clock_.WaitFor(read.attempt_completed, hedge_delay) && !read.response &&
+             read.failure_count == failure_count) {
+        if (attempt + 1 == endpoint_count || TakeHedgeToken()) break;
+      }
     }
     // An election fails the reads of the majority. The remaining members may never respond.
     while (!read.response && read.failure_count <= endpoint_count / 2) {
@@ -223,7 +273,7 @@ class EtcdStore final : public MetadataStore {
     Result<EtcdRangeResponse> range = body ? AcceptResponse(*body, read) : ForwardError(body);
     if (body && !range) spdlog::error("{}: {}", options_.endpoints[index], range.error().message);
     if (range) {
-      average_latency_ += (clock_.GetTime() - start_time - average_latency_) / kLatencySampleCount;
+      AddLatencySample(average_latency_, clock_.GetTime() - start_time);
     } else {
       ++read.failure_count;
     }
@@ -254,13 +304,12 @@ class EtcdStore final : public MetadataStore {
                                         TimePoint deadline) {
     if (rollback_error_) co_return *rollback_error_;
     const std::string& endpoint = options_.endpoints[index];
-    const Duration timeout = deadline - clock_.GetTime();
-    if (timeout <= 0s) {
+    if (clock_.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kTimeout, "etcd did not respond within {} s",
                           ToSeconds(kOperationTimeout));
     }
-    Result<HttpResponse> response = co_await client_->Send(
-        endpoint, {.method = "POST", .target = std::move(path), .body = std::move(body)}, timeout);
+    Result<HttpResponse> response = co_await members_[index].Send(
+        {.method = "POST", .target = std::move(path), .body = std::move(body)}, deadline);
     if (response && response->status == 200) {
       endpoint_index_ = index;
       endpoint_expiry_ = clock_.GetTime() + kMaxResponseAge;
@@ -289,9 +338,13 @@ class EtcdStore final : public MetadataStore {
   Clock& clock_;
   EtcdOptions options_;
   std::unique_ptr<HttpClient> client_;
+  std::deque<EtcdEndpoint> members_;
   size_t endpoint_index_;
   TimePoint endpoint_expiry_;
-  Duration average_latency_{};  // Exponential moving average over reads.
+  // Exponential moving averages, over reads and over transactions.
+  Duration average_latency_{};
+  Duration average_commit_latency_{};
+  TimePoint hedge_budget_time_ = TimePoint::min();  // Each kHedgeInterval since is one token.
   Revision highest_revision_ = 0;
   uint64_t raft_term_ = 0;
   // Permanent, because later writes raise the revision of a rolled-back store again.

@@ -91,5 +91,57 @@ TEST_F(HistoryGuardTest, RepeatedRestoreEndsOnlyThisProcess) {
   EXPECT_FALSE(HasRollbackRecord());
 }
 
+TEST_F(HistoryGuardTest, BatchReadTakesOneRequestForEachHundredKeysAndDetectsARollback) {
+  std::vector<std::string> keys(200, "missing");
+  keys.back() = kRenewalKey;
+  const uint64_t request_count = server.request_count();
+  const std::vector<KeyValue> entries = world.RunToCompletion(guard.GetBatch(keys)).value();
+  EXPECT_EQ(server.request_count(), request_count + 2);
+  ASSERT_EQ(entries.size(), keys.size());
+  EXPECT_EQ(entries.back().revision, server.revision());
+  server.ReplaceContents(snapshot);
+  EXPECT_FALSE(world.RunToCompletion(guard.GetBatch(keys)));
+}
+
+// Returns the response to the first batch read only after `first_response_delay`.
+class ReorderingStore final : public MetadataStore {
+ public:
+  ReorderingStore(MetadataStore& store, Clock& clock, Duration first_response_delay)
+      : store_(store), clock_(clock), delay_(first_response_delay) {}
+
+  Task<Result<KeyValue>> Get(std::string key) override { return store_.Get(std::move(key)); }
+  Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override {
+    const Duration delay = std::exchange(delay_, {});
+    Result<std::vector<KeyValue>> entries = co_await store_.GetBatch(std::move(keys));
+    co_await clock_.SleepFor(delay);
+    co_return entries;
+  }
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
+    return store_.List(std::move(prefix));
+  }
+  Task<Result<Revision>> Commit(Transaction transaction) override {
+    return store_.Commit(std::move(transaction));
+  }
+
+ private:
+  MetadataStore& store_;
+  Clock& clock_;
+  Duration delay_;
+};
+
+Task<> ExpectSuccessfulRead(MetadataStore& store) { EXPECT_TRUE(co_await store.Get("key")); }
+
+TEST_F(HistoryGuardTest, LateResponseFromBeforeTheClusterRecordIsNoRollback) {
+  server.ReplaceContents({});
+  ReorderingStore reordering_store(store, process.clock(), 1s);
+  HistoryGuard new_guard(reordering_store, process.clock());
+  TaskScope reads;
+  reads.Spawn(ExpectSuccessfulRead(new_guard));
+  world.RunFor(100ms);
+  PutRecord(ClusterRecord{.id = 10});
+  reads.Spawn(ExpectSuccessfulRead(new_guard));
+  world.RunToCompletion(reads.Join());
+}
+
 }  // namespace
 }  // namespace spindown

@@ -1,6 +1,5 @@
 #include "metadata/memory/memory_metadata_store.h"
 
-#include <set>
 #include <utility>
 
 namespace spindown {
@@ -11,17 +10,34 @@ constexpr Duration kCommitLatency = 5ms;
 // The --max-request-bytes of `daemon etcd`.
 constexpr uint64_t kMaxTransactionSize = 3 * kMiB;
 
-void CheckTransactionLimits(const Transaction& transaction) {
-  std::set<std::string_view> modified_keys(transaction.deletes.begin(), transaction.deletes.end());
-  uint64_t transaction_size = 0;
-  for (const Transaction::Put& put : transaction.puts) {
-    modified_keys.insert(put.key);
-    transaction_size += put.key.size() + put.value.size();
+void CheckTransactionLimits(std::span<const Transaction> transactions) {
+  const size_t max_count = transactions.size() == 1 ? Transaction::kMaxOperationCount
+                                                    : Transaction::kMaxBatchedOperationCount;
+  SPINDOWN_CHECK(transactions.size() <= max_count);
+  std::map<std::string_view, const Transaction*> modifiers;
+  uint64_t request_size = 0;
+  for (const Transaction& transaction : transactions) {
+    SPINDOWN_CHECK(transaction.puts.size() + transaction.deletes.size() <= max_count);
+    SPINDOWN_CHECK(transaction.comparisons.size() <= max_count);
+    for (const std::string& key : transaction.deletes) {
+      SPINDOWN_CHECK(modifiers.emplace(key, &transaction).second);
+    }
+    for (const Transaction::Put& put : transaction.puts) {
+      SPINDOWN_CHECK(modifiers.emplace(put.key, &transaction).second);
+      request_size += put.key.size() + put.value.size();
+    }
   }
-  SPINDOWN_CHECK(modified_keys.size() == transaction.puts.size() + transaction.deletes.size());
-  SPINDOWN_CHECK(modified_keys.size() <= Transaction::kMaxOperationCount);
-  SPINDOWN_CHECK(transaction.comparisons.size() <= Transaction::kMaxOperationCount);
-  SPINDOWN_CHECK(transaction_size <= kMaxTransactionSize);
+  SPINDOWN_CHECK(request_size <= kMaxTransactionSize);
+  for (const Transaction& transaction : transactions) {
+    for (const Transaction::Comparison& comparison : transaction.comparisons) {
+      const auto modifier = modifiers.find(comparison.key);
+      SPINDOWN_CHECK(modifier == modifiers.end() || modifier->second == &transaction);
+    }
+  }
+}
+
+size_t CountKeys(const Transaction& transaction) {
+  return transaction.comparisons.size() + transaction.puts.size() + transaction.deletes.size();
 }
 
 }  // namespace
@@ -43,8 +59,7 @@ std::vector<KeyValue> MemoryMetadataServer::List(const std::string& prefix) cons
   return entries;
 }
 
-Result<Revision> MemoryMetadataServer::Commit(const Transaction& transaction) {
-  CheckTransactionLimits(transaction);
+Result<> MemoryMetadataServer::CheckComparisons(const Transaction& transaction) const {
   for (const auto& [key, expected_revision, allows_higher_revision] : transaction.comparisons) {
     const auto entry = entries_.find(key);
     const Revision actual_revision = entry == entries_.end() ? 0 : entry->second.revision;
@@ -54,11 +69,30 @@ Result<Revision> MemoryMetadataServer::Commit(const Transaction& transaction) {
                        actual_revision, expected_revision);
     }
   }
-  bool is_modified = !transaction.puts.empty();
-  for (const std::string& key : transaction.deletes) is_modified |= entries_.erase(key) > 0;
+  return {};
+}
+
+Result<Revision> MemoryMetadataServer::Commit(const Transaction& transaction) {
+  return CommitBatch({&transaction, 1}).front();
+}
+
+CommitOutcomes MemoryMetadataServer::CommitBatch(std::span<const Transaction> transactions) {
+  CheckTransactionLimits(transactions);
+  CommitOutcomes outcomes;
+  bool is_modified = false;
+  for (const Transaction& transaction : transactions) {
+    const Result<> checked = CheckComparisons(transaction);
+    outcomes.push_back(checked ? Result<Revision>() : ForwardError(checked));
+    if (!checked) continue;
+    is_modified |= !transaction.puts.empty();
+    for (const std::string& key : transaction.deletes) is_modified |= entries_.erase(key) > 0;
+    for (const auto& [key, value] : transaction.puts) entries_[key] = {key, value, revision_ + 1};
+  }
   if (is_modified) ++revision_;
-  for (const auto& [key, value] : transaction.puts) entries_[key] = {key, value, revision_};
-  return revision_;
+  for (Result<Revision>& outcome : outcomes) {
+    if (outcome) outcome = revision_;
+  }
+  return outcomes;
 }
 
 void MemoryMetadataServer::ReplaceContents(Contents contents) {
@@ -67,9 +101,12 @@ void MemoryMetadataServer::ReplaceContents(Contents contents) {
   revision_ = contents.revision;
 }
 
-MemoryMetadataServer::Treatment MemoryMetadataServer::DrawTreatment(bool is_commit) {
+MemoryMetadataServer::Treatment MemoryMetadataServer::DrawTreatment(bool is_commit,
+                                                                    size_t key_count) {
   Treatment treatment{.latency = (is_commit ? kCommitLatency : kReadLatency) +
                                  Duration(random_.DrawBelow(faults_.max_extra_latency.count()))};
+  treatment.service_time =
+      service_times_.request_time + (service_times_.key_time * static_cast<int64_t>(key_count));
   treatment.should_respond = !is_commit || !faults_.should_drop_commit_responses;
   if (!is_commit || !random_.DrawBernoulli(faults_.unknown_outcome_probability)) return treatment;
 
@@ -90,6 +127,11 @@ Task<> MemoryMetadataServer::ServeRequest(PeerId client, Treatment treatment, Op
   const std::optional<TimePoint> request_time = fabric.Transmit(client, host_, 0);
   if (!request_time || !treatment.should_execute) co_return;
   co_await world_.clock().SleepUntil(*request_time + treatment.latency);
+  ++request_count_;
+  if (treatment.service_time > 0s) {
+    busy_end_time_ = std::max(busy_end_time_, world_.clock().GetTime()) + treatment.service_time;
+    co_await world_.clock().SleepUntil(busy_end_time_);
+  }
 
   Result<T> result = faults_.is_unavailable
                          ? MakeError(ErrorCode::kUnavailable, "the metadata store has no quorum")
@@ -103,11 +145,13 @@ Task<> MemoryMetadataServer::ServeRequest(PeerId client, Treatment treatment, Op
 }
 
 template <typename T, typename Operation>
-Task<Result<T>> MemoryMetadataStore::CallServer(bool is_commit, Operation operation) {
+Task<Result<T>> MemoryMetadataStore::CallServer(bool is_commit, size_t key_count,
+                                                Operation operation) {
   const Promise<Result<T>> promise;
   const Future<Result<T>> response = promise.GetFuture();
-  server_.requests_.Spawn(server_.ServeRequest<T>(
-      process_.network().host(), server_.DrawTreatment(is_commit), std::move(operation), promise));
+  server_.requests_.Spawn(server_.ServeRequest<T>(process_.network().host(),
+                                                  server_.DrawTreatment(is_commit, key_count),
+                                                  std::move(operation), promise));
   if (!co_await process_.clock().WaitFor(response.completed(), kRequestTimeout)) {
     co_return MakeError(ErrorCode::kTimeout, "the metadata store did not respond within {} s",
                         ToSeconds(kRequestTimeout));
@@ -117,12 +161,14 @@ Task<Result<T>> MemoryMetadataStore::CallServer(bool is_commit, Operation operat
 
 Task<Result<KeyValue>> MemoryMetadataStore::Get(std::string key) {
   return CallServer<KeyValue>(
-      /*is_commit=*/false, [key = std::move(key)](auto& server) { return server.Get(key); });
+      /*is_commit=*/false, 1, [key = std::move(key)](auto& server) { return server.Get(key); });
 }
 
 Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::GetBatch(std::vector<std::string> keys) {
+  const size_t key_count = keys.size();
+  SPINDOWN_CHECK(key_count <= Transaction::kMaxOperationCount);
   return CallServer<std::vector<KeyValue>>(
-      /*is_commit=*/false, [keys = std::move(keys)](auto& server) {
+      /*is_commit=*/false, key_count, [keys = std::move(keys)](auto& server) {
         std::vector<KeyValue> entries;
         entries.reserve(keys.size());
         for (const std::string& key : keys) entries.push_back(server.Get(key));
@@ -132,14 +178,24 @@ Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::GetBatch(std::vector<st
 
 Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::List(std::string prefix) {
   return CallServer<std::vector<KeyValue>>(
-      /*is_commit=*/false,
+      /*is_commit=*/false, 1,
       [prefix = std::move(prefix)](auto& server) { return server.List(prefix); });
 }
 
 Task<Result<Revision>> MemoryMetadataStore::Commit(Transaction transaction) {
+  const size_t key_count = CountKeys(transaction);
   return CallServer<Revision>(
-      /*is_commit=*/true,
+      /*is_commit=*/true, key_count,
       [transaction = std::move(transaction)](auto& server) { return server.Commit(transaction); });
+}
+
+Task<Result<CommitOutcomes>> MemoryMetadataStore::CommitBatch(
+    std::vector<Transaction> transactions) {
+  size_t key_count = 0;
+  for (const Transaction& transaction : transactions) key_count += CountKeys(transaction);
+  return CallServer<CommitOutcomes>(
+      /*is_commit=*/true, key_count,
+      [batch = std::move(transactions)](auto& server) { return server.CommitBatch(batch); });
 }
 
 }  // namespace spindown

@@ -8,6 +8,7 @@
 
 #include "controller/controller.h"
 #include "gateway/volume_client.h"
+#include "metadata/batching_store.h"
 #include "simulator/cluster/simulated_server.h"
 
 namespace spindown {
@@ -89,11 +90,13 @@ class SimulatedCluster {
 struct SimulatedGateway {
   SimulatedGateway(SimulatedCluster& cluster, std::string address)
       : process(cluster.world(), std::move(address)),
-        metadata(cluster.metadata(), process),
+        store(cluster.metadata(), process),
+        metadata(store, process.runtime()),
         client(MakeVolumeClient(process.runtime(), metadata)) {}
 
   VirtualProcess process;
-  MemoryMetadataStore metadata;
+  MemoryMetadataStore store;
+  BatchingStore metadata;
   std::unique_ptr<VolumeClient> client;
 };
 
