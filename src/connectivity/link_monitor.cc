@@ -9,6 +9,7 @@ namespace spindown {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kMaxTimerLateness = 250ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kMinReportedSilence = 1s;
 constexpr Duration kReportTimeout = 900ms;
@@ -29,9 +30,24 @@ void LinkMonitor::StartProbing(const std::string& address) {
   network_.sample_added().NotifyAll();
 }
 
-bool LinkMonitor::IsBusy(const std::string& address, const Suspect& suspect) {
-  return !address.empty() && !suspect.has_refused_probe &&
-         network_.GetPeerStatus(network_.ResolvePeer(address)).silence < kProbeInterval;
+bool LinkMonitor::IsBusy(const std::string& address, const Suspect& suspect, Duration interval) {
+  return !suspect.has_refused_probe &&
+         network_.GetPeerStatus(network_.ResolvePeer(address)).silence < interval;
+}
+
+Task<> LinkMonitor::WaitAndUpdateSilences() {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  const uint64_t answer_count = metadata_.answer_count();
+  co_await runtime_.clock.SleepFor(kProbeInterval);
+  const Duration interval = runtime_.clock.GetTime() - start_time;
+  for (auto& [address, suspect] : silences_) {
+    if (address.empty() ? metadata_.answer_count() != answer_count
+                        : IsBusy(address, suspect, interval)) {
+      suspect.silence = 0s;
+    } else if (interval <= kProbeInterval + kMaxTimerLateness) {
+      suspect.silence += kProbeInterval;
+    }
+  }
 }
 
 Task<> LinkMonitor::RunLoop() {
@@ -39,13 +55,10 @@ Task<> LinkMonitor::RunLoop() {
     while (!network_.has_samples() && silences_.empty() && !has_reported_peers_) {
       co_await network_.sample_added().Wait();
     }
-    co_await runtime_.clock.SleepFor(kProbeInterval);
+    co_await WaitAndUpdateSilences();
     std::vector<SilentPeer> peers;
     peers.reserve(silences_.size());
-    for (auto& [address, suspect] : silences_) {
-      suspect.silence = IsBusy(address, suspect) ? 0s : suspect.silence + kProbeInterval;
-      peers.push_back({address, suspect.silence});
-    }
+    for (const auto& [address, suspect] : silences_) peers.push_back({address, suspect.silence});
     for (const SilentPeer& peer : peers) tasks_.Spawn(ProbePeer(peer.address));
     for (const std::string& address : network_.TakeSuspectedAddresses()) StartProbing(address);
 

@@ -28,6 +28,8 @@ struct LinkMonitorOptions {
 // Finds the nodes, or the metadata store, that this process cannot reach, and reports them to the
 // leader. It probes a peer from an overdue or failed call until its next answer, so it sends
 // nothing while calls succeed. A peer that answers other calls is busy, and is not reported.
+// A process that is short of CPU time reads responses late, so it counts only the probe intervals
+// that have ended punctually.
 class LinkMonitor {
  public:
   explicit LinkMonitor(LinkMonitorOptions options);
@@ -46,8 +48,10 @@ class LinkMonitor {
     bool has_refused_probe = false;
   };
 
-  // True if the probes are only queued behind other calls, which the peer answers.
-  bool IsBusy(const std::string& address, const Suspect& suspect);
+  // True if the probes are only queued behind other calls, which the peer has answered within the
+  // last `interval`.
+  bool IsBusy(const std::string& address, const Suspect& suspect, Duration interval);
+  Task<> WaitAndUpdateSilences();
   Task<> RunLoop();
   Task<> ProbePeer(std::string address);
   Task<> SendReport(ReportLinksRequest report);

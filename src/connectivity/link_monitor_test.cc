@@ -64,5 +64,51 @@ TEST(LinkMonitorTest, PeerBehindALongSendQueueIsReportedOnlyOnceItIsSilent) {
   EXPECT_GT(report_count, 0);
 }
 
+// Never answers a read of the key that a LinkMonitor probes, as if that read were last in a queue.
+class CongestedStore final : public MetadataStore {
+ public:
+  Task<Result<KeyValue>> Get(std::string /*key*/) override {
+    co_return MakeError(ErrorCode::kUnavailable, "overloaded");
+  }
+  Task<Result<std::vector<KeyValue>>> List(std::string /*prefix*/) override { co_return {}; }
+  Task<Result<Revision>> Commit(Transaction /*transaction*/) override { co_return 1; }
+};
+
+class LinkReportTest : public testing::Test {
+ protected:
+  VirtualWorld world;
+  VirtualProcess process{world, "node:1"};
+  CongestedStore store;
+  int report_count = 0;
+  LinkMonitor monitor{{.runtime = process.runtime(), .metadata = store, .describe_sender = [this] {
+                         ++report_count;
+                         return ReportLinksRequest();
+                       }}};
+};
+
+TEST_F(LinkReportTest, StoreThatAnswersOtherOperationsIsNotReported) {
+  for (int count = 0; count < 50; ++count) {
+    EXPECT_FALSE(world.RunToCompletion(monitor.metadata().Get("key")));
+    EXPECT_TRUE(world.RunToCompletion(monitor.metadata().Commit({})));
+    world.RunFor(400ms);
+  }
+  EXPECT_EQ(report_count, 0);
+  world.RunFor(2s);
+  EXPECT_GT(report_count, 0);
+}
+
+TEST_F(LinkReportTest, ProcessThatIsShortOfCpuTimeReportsNothing) {
+  monitor.StartProbing("peer:1");
+  for (int count = 0; count < 20; ++count) {
+    process.Pause();
+    world.RunFor(1s);
+    process.Resume();
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(report_count, 0);
+  world.RunFor(2s);
+  EXPECT_GT(report_count, 0);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -208,7 +208,7 @@ class Leader {
   FailureDetector failure_detector_{environment_, cluster_, prober_};
   OffNodeMonitor off_nodes_{environment_, events_, cluster_, limits_, history_};
   IsolationDetector isolation_{environment_, store_, events_, cluster_};
-  LinkTable links_{environment_, store_, events_, cluster_};
+  LinkTable links_{environment_, store_, events_, cluster_, failure_detector_};
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   GatewayRegistry gateways_{environment_, store_};
   JournalDistributor journals_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 namespace spindown {
 namespace {
@@ -13,6 +14,19 @@ constexpr Duration kFirstReportPollInterval = 20ms;
 // Bounds the wait for the first reports while nodes keep joining.
 constexpr Duration kMaxFirstReportWait = 30s;
 constexpr Duration kBootGapTimeout = 6s;
+// The failure timeout grows by this multiple of the lateness, up to kMaxTimeoutFactor times itself.
+constexpr int kLatenessFactor = 4;
+constexpr int kMaxTimeoutFactor = 4;
+
+Duration GetOverdueTime(const Config& config) { return config.node.heartbeat_interval * 3 / 2; }
+
+// Returns the highest of the lowest 1 / `divisor` of `values`.
+Duration GetLowerQuantile(std::vector<Duration> values, size_t divisor) {
+  if (values.empty()) return {};
+  const auto quantile = values.begin() + static_cast<ptrdiff_t>((values.size() - 1) / divisor);
+  std::ranges::nth_element(values, quantile);
+  return *quantile;
+}
 
 }  // namespace
 
@@ -70,9 +84,8 @@ Task<> FailureDetector::AnnounceTerm(const NodeEntry& node, TermAnnouncement& an
 }
 
 Task<> FailureDetector::MonitorHeartbeats() {
-  const Duration timeout = environment_.config().controller.failure_timeout;
-  const Duration overdue_time = environment_.config().node.heartbeat_interval * 3 / 2;
-  const Duration interval = timeout / 7;
+  const Duration overdue_time = GetOverdueTime(environment_.config());
+  const Duration interval = environment_.config().controller.failure_timeout / 7;
   for (TimePoint listening_since;;) {
     const TimePoint wake_time = environment_.GetTime() + interval;
     co_await environment_.clock().SleepUntil(wake_time);
@@ -82,16 +95,59 @@ Task<> FailureDetector::MonitorHeartbeats() {
       environment_.probes().RecordHit("controller.own_pause_detected");
       listening_since = now;
     }
+    UpdateLateness(listening_since);
     for (auto& [id, node] : cluster_.nodes()) {
       if (!node.is_running()) continue;
       const Duration silence = now - std::max(node.lifecycle.heartbeat_time(), listening_since);
-      if (silence >= timeout) {
+      if (silence >= GetFailureTimeout(id)) {
         tasks_.Spawn(ConfirmFailure(node, "no heartbeat within controller.failure_timeout_ms"));
       } else if (silence >= overdue_time) {
         tasks_.Spawn(ProbeNode(node));
       }
     }
   }
+}
+
+void FailureDetector::UpdateLateness(TimePoint listening_since) {
+  const Config& config = environment_.config();
+  const TimePoint now = environment_.GetTime();
+  std::vector<Duration> current_values;
+  std::vector<Duration> recent_values;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    HeartbeatTiming& timing = timings_[id];
+    const TimePoint heartbeat_time = node.lifecycle.heartbeat_time();
+    const BootId boot_id = node.lifecycle.heartbeat_boot_id();
+    if (timing.boot_id != boot_id) timing = {.boot_id = boot_id};
+    // A silence that no timeout would have covered was an outage.
+    if (std::exchange(timing.heartbeat_time, heartbeat_time) != heartbeat_time &&
+        timing.lateness < (kMaxTimeoutFactor - 1) * config.controller.failure_timeout) {
+      timing.recent_lateness.AddSample(now, timing.lateness);
+    }
+    const Duration silence = now - std::max(heartbeat_time, listening_since);
+    timing.lateness =
+        silence >= GetOverdueTime(config) ? silence - config.node.heartbeat_interval : Duration();
+    if (!node.is_running()) continue;
+    current_values.push_back(timing.lateness);
+    recent_values.push_back(timing.recent_lateness.GetMaximum(now));
+  }
+  common_lateness_ = GetLowerQuantile(std::move(recent_values), 2);
+  // If no node responds, the IsolationDetector suspends the failovers.
+  if (current_values.empty() ||
+      std::ranges::min(current_values) >= config.node.heartbeat_interval) {
+    return;
+  }
+  // The nodes of a lost rack are late together too, and can be more than half of those that run.
+  common_lateness_ = std::max(common_lateness_, GetLowerQuantile(std::move(current_values), 4));
+}
+
+Duration FailureDetector::GetFailureTimeout(NodeId node) const {
+  const Duration timeout = environment_.config().controller.failure_timeout;
+  Duration lateness = common_lateness_;
+  if (const auto timing = timings_.find(node); timing != timings_.end()) {
+    lateness =
+        std::max(lateness, timing->second.recent_lateness.GetMaximum(environment_.GetTime()));
+  }
+  return std::min(timeout + (kLatenessFactor * lateness), kMaxTimeoutFactor * timeout);
 }
 
 Task<> FailureDetector::ProbeNode(NodeEntry& node) {

@@ -25,6 +25,40 @@ TEST_F(FailureDetectorTest, PauseOfTheControllerFailsNoNode) {
   EXPECT_FALSE(world.probes().hit_counts().contains("controller.node_failed"));
 }
 
+// Lets the `processes` run only briefly, after pauses that grow to 4 s.
+void StarveProcesses(VirtualWorld& world, const std::vector<VirtualProcess*>& processes) {
+  for (const Duration pause : {1200ms, 2000ms, 3000ms, 4000ms, 1000ms, 4000ms}) {
+    for (VirtualProcess* process : processes) process->Pause();
+    world.RunFor(pause);
+    for (VirtualProcess* process : processes) process->Resume();
+    world.RunFor(300ms);
+  }
+}
+
+TEST_F(FailureDetectorTest, LateHeartbeatsExtendOnlyTheTimeoutOfTheirNodeAndOnlyForAWhile) {
+  StarveProcesses(world, {&GetServer(4).process()});
+  EXPECT_FALSE(world.probes().hit_counts().contains("controller.node_failed"));
+  GetServer(5).process().Pause();
+  EXPECT_TRUE(WaitForNodeState(5, NodePowerState::kFailed, 2100ms));
+  world.RunFor(30s);
+  GetServer(4).process().Pause();
+  EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 2100ms));
+}
+
+TEST_F(FailureDetectorTest, SlowNodeThatFallsSilentFailsWithinFourTimeouts) {
+  StarveProcesses(world, {&GetServer(4).process()});
+  GetServer(4).process().Pause();
+  EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kFailed, 7300ms));
+}
+
+TEST_F(FailureDetectorTest, SuddenStallOfNearlyAllNodesFailsNone) {
+  for (NodeId id = 3; id <= kNodeCount; ++id) GetServer(id).process().Pause();
+  world.RunFor(5s);
+  for (NodeId id = 3; id <= kNodeCount; ++id) GetServer(id).process().Resume();
+  world.RunFor(5s);
+  EXPECT_FALSE(world.probes().hit_counts().contains("controller.node_failed"));
+}
+
 TEST_F(FailureDetectorTest, NodeThatDiedWithTheLeaderIsDetected) {
   GetServer(4).Crash();
   ReplaceLeader();

@@ -12,8 +12,11 @@ constexpr Duration kReportLifetime = 5s;
 constexpr Duration kSurveyInterval = 15s;
 constexpr size_t kSurveyPeerCount = 12;
 constexpr size_t kMaxReportCount = 8192;
-// Time for the nodes to notice the end of an outage of the metadata store.
-constexpr Duration kMinMetadataUptime = 5s;
+// A broken link that recovers within this time was not worth a failover.
+constexpr Duration kMinFaultDuration = 5s;
+constexpr Duration kBackoffDuration = 30s;
+constexpr int kMaxBackoffFactor = 4;
+constexpr Duration kMaxBackoffTimeout = 15s;
 
 }  // namespace
 
@@ -32,19 +35,20 @@ Result<ReportLinksResponse> LinkTable::HandleReport(const ReportLinksRequest& re
                      kMaxReportCount);
   }
   const TimePoint now = environment_.GetTime();
-  // A node that has stopped is marked failed within this time.
   const Duration timeout = environment_.config().controller.failure_timeout * 8 / 7;
   std::map<std::string_view, Duration> silences;
   for (const auto& [address, silence] : request.silent_peers) silences[address] = silence;
 
-  Report report{.node = request.node, .time = now};
+  Report& stored = reports_[name];
+  Report report{.node = request.node, .start_time = now, .time = now};
   if (const auto metadata = silences.extract("")) {
     report.is_metadata_unreachable =
-        metadata.mapped() >= timeout && store_.GetConfirmedDuration() >= kMinMetadataUptime;
+        IsMetadataLinkBroken(request.node, metadata.mapped(), stored.is_metadata_unreachable);
   }
   for (const NodeEntry* node : ListRunningNodes()) {
     const auto peer = silences.extract(node->record().address);
-    if (peer && std::min(peer.mapped(), now - node->lifecycle.running_since()) >= timeout) {
+    if (peer && IsNodeLinkBroken(request.node, *node, peer.mapped(),
+                                 stored.unreachable_nodes.contains(node->id()))) {
       report.unreachable_nodes.insert(node->id());
     }
   }
@@ -59,11 +63,12 @@ Result<ReportLinksResponse> LinkTable::HandleReport(const ReportLinksRequest& re
   response.unreachable_nodes.assign(report.unreachable_nodes.begin(),
                                     report.unreachable_nodes.end());
 
-  Report& stored = reports_[name];
   const std::vector<std::string> targets = report.ListTargets();
-  if (const std::vector<std::string> previous = stored.ListTargets(); targets != previous) {
+  const std::vector<std::string> previous = stored.ListTargets();
+  if (!previous.empty()) report.start_time = stored.start_time;
+  if (targets != previous) {
     cluster_.changed().Set();
-    if (targets.empty()) events_.RecordEvent("links_restored", name, "it reports no broken link");
+    if (targets.empty()) RecordRestoredLinks(name, stored);
     if (previous.empty()) {
       environment_.probes().RecordHit("controller.link_failed");
       events_.RecordEvent("link_failed", name, "it cannot reach " + targets.front());
@@ -85,6 +90,40 @@ Result<ReportLinksResponse> LinkTable::HandleReport(const ReportLinksRequest& re
   }
   stored = std::move(report);
   return response;
+}
+
+Duration LinkTable::GetSilenceTimeout(NodeId node) const {
+  // A node that has stopped is marked failed within this time.
+  const Duration timeout = failure_detector_.GetFailureTimeout(node) * 8 / 7;
+  if (!backoff_time_ || environment_.GetTime() - *backoff_time_ >= kBackoffDuration) return timeout;
+  return std::max(timeout, std::min(backoff_factor_ * timeout, kMaxBackoffTimeout));
+}
+
+bool LinkTable::IsNodeLinkBroken(NodeId sender, const NodeEntry& target, Duration silence,
+                                 bool was_broken) const {
+  const Duration timeout =
+      was_broken ? environment_.config().controller.failure_timeout
+                 : std::max(GetSilenceTimeout(sender), GetSilenceTimeout(target.id()));
+  return std::min(silence, environment_.GetTime() - target.lifecycle.running_since()) >= timeout;
+}
+
+bool LinkTable::IsMetadataLinkBroken(NodeId node, Duration silence, bool was_broken) {
+  metadata_complaints_.AddComplaint(node);
+  const std::optional<Duration> extension = metadata_complaints_.GetTimeoutExtension();
+  return extension && (was_broken || silence >= GetSilenceTimeout(node) + *extension);
+}
+
+void LinkTable::RecordRestoredLinks(const std::string& name, const Report& previous) {
+  events_.RecordEvent("links_restored", name, "it reports no broken link");
+  const TimePoint now = environment_.GetTime();
+  // The links of one fault recover together, and count once.
+  if (now - previous.start_time >= kMinFaultDuration || previous.start_time <= backoff_time_) {
+    return;
+  }
+  environment_.probes().RecordHit("controller.link_backoff");
+  if (!backoff_time_ || now - *backoff_time_ >= kBackoffDuration) backoff_factor_ = 1;
+  backoff_factor_ = std::min(2 * backoff_factor_, kMaxBackoffFactor);
+  backoff_time_ = now;
 }
 
 void LinkTable::Update() {

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "controller/membership/failure_detector.h"
+#include "controller/membership/metadata_complaints.h"
 #include "controller/state/cluster_state.h"
 #include "rpc/link_messages.h"
 
@@ -12,6 +15,10 @@ namespace spindown {
 
 // The broken links that nodes and gateways report: those to a node that the leader hears, and those
 // to the metadata store while the leader reaches it. A report lapses unless it is renewed.
+//
+// A new report counts only after a silence that slowness does not explain: that of either end's
+// heartbeats, or of the store. Each link that recovers soon after it was taken for broken doubles
+// that time for all links, which bounds the rate of needless failovers.
 class LinkTable {
  public:
   struct Report {
@@ -19,6 +26,7 @@ class LinkTable {
     std::set<NodeId> unreachable_nodes;
     bool is_metadata_unreachable = false;
     std::set<VolumeId> volumes;  // Those that a gateway has had open since its first report.
+    TimePoint start_time;
     TimePoint time;
     TimePoint next_survey_time;  // Of a gateway.
 
@@ -26,9 +34,13 @@ class LinkTable {
     std::vector<std::string> ListTargets() const;
   };
 
-  LinkTable(const LeaderEnvironment& environment, const LeaderStore& store, EventLog& events,
-            ClusterState& cluster)
-      : environment_(environment), store_(store), events_(events), cluster_(cluster) {}
+  LinkTable(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+            ClusterState& cluster, const FailureDetector& failure_detector)
+      : environment_(environment),
+        store_(store),
+        events_(events),
+        cluster_(cluster),
+        failure_detector_(failure_detector) {}
 
   Result<ReportLinksResponse> HandleReport(const ReportLinksRequest& request);
   // Sets NodeObservation::is_partitioned. Call before each plan.
@@ -42,13 +54,23 @@ class LinkTable {
 
  private:
   std::vector<const NodeEntry*> ListRunningNodes() const;
+  // Returns the silence from which a new broken link of `node` counts. A gateway has `node` 0.
+  Duration GetSilenceTimeout(NodeId node) const;
+  bool IsNodeLinkBroken(NodeId sender, const NodeEntry& target, Duration silence,
+ bool was_broken) const;
+  bool IsMetadataLinkBroken(NodeId node, Duration silence, bool was_broken);
+  void RecordRestoredLinks(const std::string& name, const Report& previous);
   void SurveyNodes();
   std::set<NodeId> SelectPartitionedNodes() const;
 
   const LeaderEnvironment& environment_;
-  const LeaderStore& store_;
+  LeaderStore& store_;
   EventLog& events_;
   ClusterState& cluster_;
+  const FailureDetector& failure_detector_;
+  MetadataComplaints metadata_complaints_{environment_, store_, cluster_};
+  int backoff_factor_ = 1;  // Of the silence timeout, for a while after `backoff_time_`.
+  std::optional<TimePoint> backoff_time_;
   std::map<std::string, Report> reports_;
   std::map<NodeId, std::set<NodeId>> disconnected_nodes_;  // Symmetric.
   std::set<NodeId> nodes_without_metadata_;
