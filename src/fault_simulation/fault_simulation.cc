@@ -12,6 +12,7 @@
 #include "fault_simulation/metadata_checker.h"
 #include "fault_simulation/metadata_faults.h"
 #include "fault_simulation/operator_commands.h"
+#include "fault_simulation/overload_simulation.h"
 #include "fault_simulation/power_command_checker.h"
 #include "fault_simulation/power_off_checker.h"
 #include "fault_simulation/rack_checker.h"
@@ -28,6 +29,7 @@ constexpr double kOverlappingLossProbability = 0.5;    // Given metadata faults.
 constexpr double kAvailabilityCheckProbability = 0.5;  // Without them.
 constexpr int kDurabilityCheckCount = 20;              // In the fault phase.
 constexpr int kPowerCommandCount = 3;
+constexpr double kOverloadProbability = 0.02;
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
 
@@ -208,7 +210,15 @@ SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
   spdlog::default_logger()->set_level(should_trace ? spdlog::level::debug : spdlog::level::off);
   FaultSimulation simulation(seed);
   sink->clock = &simulation.clock();
-  return simulation.Run();
+  SeedResult result = simulation.Run();
+  if (Random random(~seed);
+      result.violation.empty() && random.DrawBernoulli(kOverloadProbability)) {
+    OverloadSimulation overload(random());
+    sink->clock = &overload.world().clock();
+    result.violation = overload.Run();
+    result.hit_probes.emplace_back("fault.overload");
+  }
+  return result;
 }
 
 }  // namespace spindown::fault_simulation
