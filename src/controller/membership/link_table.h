@@ -57,7 +57,7 @@ class LinkTable {
   // Returns the silence from which a new broken link of `node` counts. A gateway has `node` 0.
   Duration GetSilenceTimeout(NodeId node) const;
   bool IsNodeLinkBroken(NodeId sender, const NodeEntry& target, Duration silence,
- bool was_broken) const;
+                        bool was_broken) const;
   bool IsMetadataLinkBroken(NodeId node, Duration silence, bool was_broken);
   void RecordRestoredLinks(const std::string& name, const Report& previous);
   void SurveyNodes();
