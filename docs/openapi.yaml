@@ -995,7 +995,7 @@ components:
         single_rack: {$ref: "#/components/schemas/SingleRackData"}
         capacity: {$ref: "#/components/schemas/Capacity"}
         policy: {$ref: "#/components/schemas/PolicyName"}
-        feature_level: {type: integer, description: The level that every member supports.}
+        feature_level: {type: integer, description: No release with a lower level can start.}
         broken_links:
           type: array
           items:

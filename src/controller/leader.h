@@ -212,8 +212,7 @@ class Leader {
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   GatewayRegistry gateways_{environment_, store_};
   JournalDistributor journals_;
-  FeatureLevelTracker feature_level_{environment_, store_,    events_,  cluster_,
-                                     history_,     gateways_, journals_};
+  FeatureLevelTracker feature_level_{store_, events_, cluster_, history_, gateways_, journals_};
   StandbyRegistry standbys_{environment_};
   EnergyLedger ledger_{environment_, store_, cluster_, planner_};
   PowerMeter meter_{environment_, bmc_, events_, cluster_, limits_, ledger_, term_verifier_};
@@ -231,8 +230,8 @@ class Leader {
   VolumeService volumes_{environment_, store_, events_,   cluster_,
                          planner_,     view_,  assigner_, creator_};
   ConnectionService connections_{environment_, store_, events_, cluster_, volumes_};
-  SnapshotService snapshots_{environment_, store_,         events_,  cluster_,
-                             planner_,     feature_level_, volumes_, connections_};
+  SnapshotService snapshots_{environment_, store_,   events_,     cluster_,
+                             planner_,     volumes_, connections_};
   UnlistedService unlisted_{environment_, store_, events_, cluster_, planner_, view_, creator_};
   SleepService sleeps_{environment_, store_, cluster_, planner_, view_, heartbeats_};
   EvacuationService evacuations_{environment_, store_,  events_, cluster_,

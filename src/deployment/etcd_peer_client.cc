@@ -25,7 +25,6 @@ Task<Result<std::optional<EtcdHistory>>> EtcdPeerClient::GetWaitingHistory(std::
   const Result<HttpResponse> response =
       co_await http_->Send(options_.GetPeerUrl(address), {.target = kHistoryTarget}, kProbeTimeout);
   if (!response) co_return ForwardError(response);
-  if (response->status == 503) co_return std::nullopt;
   if (response->status != 200) {
     co_return MakeError(ErrorCode::kUnavailable, "member {} returned status {}", address,
                         response->status);

@@ -19,7 +19,7 @@ class EtcdPeerClient {
   static constexpr Duration kProbeTimeout = 2s;
   // On the peer port, a waiting member returns its EtcdLogPosition, and etcd returns status 404.
   static constexpr const char* kLogEndTarget = "/spindown/log-end";
-  // Likewise for its optional EtcdHistory. Release d4f34c0 returns status 503.
+  // Likewise for its optional EtcdHistory.
   static constexpr const char* kHistoryTarget = "/spindown/history";
 
   // Neither field is set if the member does not answer.

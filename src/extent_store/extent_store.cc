@@ -268,8 +268,7 @@ class DiskExtentStore final : public ExtentStore {
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     if (!ranges) co_return ForwardError(ranges);
     co_return ListHomeDataResponse{*std::move(ranges),
-                                   disks_[request.home.disk_index]->data().GetUnitSize(),
-                                   /*rejects_unwritten_reads=*/true};
+                                   disks_[request.home.disk_index]->data().GetUnitSize()};
   }
 
   static std::unexpected<Error> MakeDroppedError(const LocalHome& home) {

@@ -28,8 +28,6 @@ bool MayHaveSameClient(const ClientConnection& first, const ClientConnection& se
 void AddSiblings(const ClientConnection& connection, uint64_t writer_number,
                  const std::vector<ClientConnection>& entries,
                  ConnectionRegistry::CommitView& view) {
-  // A gateway of an earlier release omits connections without setting `min_omitted_number`.
-  if (entries.size() >= ConnectionListRecord::kMaxDetailedCount) view.min_sibling_number = 0;
   const auto add_sibling = [&](uint64_t number) {
     view.min_sibling_number = std::min(number, view.min_sibling_number.value_or(UINT64_MAX));
   };

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/reserved.h"
 #include "base/units.h"
 #include "rpc/storage_messages.h"
 #include "runtime/storage.h"
@@ -71,9 +72,7 @@ struct FindHomeDamageRequest {
 struct ListHomeDataResponse {
   std::vector<ByteRange> written_ranges;  // In offset order.
   uint64_t unit_size = 0;
-  // False from earlier releases, whose ReadHomeRequest returns zeros for such units of a
-  // replacement.
-  bool rejects_unwritten_reads = false;
+  Reserved<bool> rejects_unwritten_reads;
 };
 
 // Returns the parts of `range` that may hold data. The others read as zeros. It reads no data.

@@ -3,7 +3,6 @@
 import signal
 
 from harness.cluster import KIB, MIB
-from harness.waiting import wait_until
 
 SETTINGS = {
     "disk.capacity": "64G",
@@ -26,7 +25,6 @@ def test_writes_continue_after_the_failure_of_a_replacement(start_cluster):
     cluster = start_cluster(
         nodes=5, disks_per_node=1, policy="offload", time_scale=10, settings=SETTINGS
     )
-    wait_until(lambda: cluster.get_status()["feature_level"] >= 5, "the feature level is raised")
     cluster.create_volume("share", VOLUME_SIZE, "--preallocate")
     connection = cluster.connect("share")
     volume = cluster.get_volume("share")

@@ -1,5 +1,9 @@
 """The first start of a cluster, one host at a time."""
 
+import subprocess
+
+import pytest
+
 from harness.deployment import HOSTS
 from harness.waiting import wait_until
 
@@ -12,10 +16,11 @@ def test_controller_runs_before_the_third_etcd_member_has_started(deployment):
     api = f"--api-listen={deployment.get_address(HOSTS[-1], 'api')}"
     controller = deployment.start_daemon(HOSTS[-1], "controller", api, deployment.etcd_option)
 
-    # The leader raises the feature level 10 s after its start, and so after its check of etcd.
     wait_until(
         lambda: controller.poll() is not None
-        or deployment.run_client("status", exit_code=None).get("feature_level", 0) > 1,
-        "the controller has exited or raised the feature level",
+        or "feature_level" in deployment.run_client("status", exit_code=None),
+        "the controller has exited or leads",
     )
-    assert controller.poll() is None
+    # Its check of the etcd members ends within this time.
+    with pytest.raises(subprocess.TimeoutExpired):
+        controller.wait(timeout=10)

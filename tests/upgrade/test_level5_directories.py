@@ -68,6 +68,7 @@ def test_bypassed_home_returns(shutdown, tmp_path):
     expected_contents = build_exports(REPAIR_EXPORTS)
     with open_fixture(f"level5-repair-{shutdown}", tmp_path, REPAIR_FEATURES) as cluster:
         cluster.start()
+        assert cluster.get_status()["feature_level"] > 5
         assert list_wrong_exports(cluster, expected_contents) == []
         write_and_restart(cluster, expected_contents)
         assert "must be rebuilt" not in "".join(cluster.read_logs().values())

@@ -142,7 +142,7 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                       {"unlisted_bytes", capacity.unlisted_bytes},
                       {"unlisted_volume_count", leader.unlisted().ListVolumes().size()}}},
                     {"policy", leader.planner().policy_name()},
-                    {"feature_level", leader.feature_level().level()},
+                    {"feature_level", kSupportedFeatureLevel},
                     {"outdated_members", leader.feature_level().ListOutdatedMembers()},
                     {"standby_urls", leader.standbys().ListApiUrls()},
                     {"leader_url", call.controller.api_url()}};

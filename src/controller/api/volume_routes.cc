@@ -167,14 +167,6 @@ Result<Future<Result<>>> PatchVolume(Leader& leader, const ApiCall& call) {
   reader.ReadOptional("iops_limit", update.iops_limit);
   reader.ReadOptional("bandwidth_limit_bytes", update.bandwidth_limit);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());
-  if (update.iops_limit || update.bandwidth_limit) {
-    const std::vector<std::string> outdated = leader.feature_level().ListOutdatedMembers();
-    if (leader.feature_level().level() < kVolumeLimitsFeatureLevel && !outdated.empty()) {
-      return MakeError(ErrorCode::kConflict,
-                       "{} runs a release without volume limits; upgrade it first",
-                       outdated.front());
-    }
-  }
   return UpdateVolume(leader, call, update);
 }
 

@@ -13,7 +13,6 @@ class StandbyRegistry {
  public:
   explicit StandbyRegistry(const LeaderEnvironment& environment) : environment_(environment) {}
 
-  // `api_url` is empty for a controller of an earlier release.
   void RecordProbe(const std::string& api_url) {
     std::erase_if(probe_times_, [&](const auto& entry) { return !IsRecent(entry.second); });
     if (probe_times_.size() < kMaxCount) probe_times_[api_url] = environment_.GetTime();

@@ -89,12 +89,6 @@ Task<Result<>> SnapshotService::CreateSnapshots(std::vector<SnapshotName> names)
 
 Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& names,
                                            Duration hold_timeout) {
-  if (feature_level_.level() < kSnapshotFeatureLevel) {
-    const std::vector<std::string> members = feature_level_.ListOutdatedMembers();
-    co_return MakeError(members.empty() ? ErrorCode::kUnavailable : ErrorCode::kConflict,
-                        "snapshots need feature level {}; members to upgrade: [{}]",
-                        kSnapshotFeatureLevel, fmt::join(members, ", "));
-  }
   // The mutex keeps the records unchanged, and the volumes from being deleted.
   const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
   std::vector<const VolumeEntry*> volumes;

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "controller/membership/feature_level_tracker.h"
 #include "controller/operations.h"
 #include "controller/volumes/connection_service.h"
 #include "controller/volumes/volume_service.h"
@@ -17,14 +16,13 @@ namespace spindown {
 class SnapshotService {
  public:
   SnapshotService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
-                  ClusterState& cluster, Planner& planner, const FeatureLevelTracker& feature_level,
-                  VolumeService& volumes, ConnectionService& connections)
+                  ClusterState& cluster, Planner& planner, VolumeService& volumes,
+                  ConnectionService& connections)
       : environment_(environment),
         store_(store),
         events_(events),
         cluster_(cluster),
         planner_(planner),
-        feature_level_(feature_level),
         volumes_(volumes),
         connections_(connections) {}
 
@@ -55,7 +53,6 @@ class SnapshotService {
   EventLog& events_;
   ClusterState& cluster_;
   Planner& planner_;
-  const FeatureLevelTracker& feature_level_;
   VolumeService& volumes_;
   ConnectionService& connections_;
   std::map<VolumeId, TimePoint> growth_retry_times_;  // Of the stores that found no room.

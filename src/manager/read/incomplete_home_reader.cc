@@ -79,7 +79,7 @@ RangeSet IncompleteHomeReader::FindCurrentRanges(const Home& home) const {
 Task<RangeSet> IncompleteHomeReader::SelectWrittenRanges(const Home& home, RangeSet ranges) {
   if (ranges.ranges().empty()) co_return ranges;
   const auto listed = co_await CallHome(home, ListHomeDataRequest{.range = range_});
-  if (!listed || !listed->rejects_unwritten_reads) {
+  if (!listed) {
     // With kNoSpace, the disk has never created the home.
     if (!HasError(listed, ErrorCode::kNoSpace)) awaited_disk_ = home.status;
     co_return RangeSet();

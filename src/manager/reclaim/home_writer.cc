@@ -7,7 +7,6 @@
 #include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
 #include "manager/state/state_committer.h"
-#include "metadata/feature_level.h"
 
 namespace spindown::manager {
 namespace {
@@ -384,7 +383,6 @@ Task<RangeSet> HomeWriter::MarkAbsent(RangeSet ranges) {
   }
   std::optional<Replacement>& replacement = GetHome().replacement;
   if (!replacement || ranges.ranges().empty() ||
-      volume_.feature_level() < kPartialReplacementFeatureLevel ||
       CountAbsentUnits(runs_, unit_size_) >= kMaxAbsentUnitCount) {
     co_return RangeSet();
   }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "metadata/feature_level.h"
-
 namespace spindown::manager {
 namespace {
 
@@ -43,9 +41,7 @@ const Home* HomeBypass::FindRemainingHome(size_t run_index, HomeId home_id) cons
   if (!run.is_internal() && !runs_.snapshot_versions().empty()) return nullptr;
   const Home* const home = run.FindHome(home_id);
   if (home == nullptr || home->bypassed_watermark) return nullptr;
-  const bool is_eligible =
-      home->is_readable || (run.HoldsTruncatedWrites(*home) &&
-                            volume_.feature_level() >= kPartialReplacementFeatureLevel);
+  const bool is_eligible = home->is_readable || run.HoldsTruncatedWrites(*home);
   if (!is_eligible || home->is_leaving || !home->status->IsLost() ||
       runs_.IsDesired(run_index, *home)) {
     return nullptr;

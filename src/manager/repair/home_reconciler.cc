@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "metadata/copy_rule.h"
-#include "metadata/feature_level.h"
 
 namespace spindown::manager {
 namespace {
@@ -65,7 +64,6 @@ DiskStatus* FindOnlySource(const Run& run) {
 Task<> HomeReconciler::RunLoop() {
   ChangeSignal::Subscription changes(volume_.conditions_changed(), volume_.clock());
   while (true) {
-    co_await ReadFeatureLevel();
     bool is_converged = true;
     for (size_t index = 0; index < runs_.size(); ++index) {
       NormalizeHomes(index);
@@ -156,24 +154,6 @@ bool HomeReconciler::AwaitsReturn(size_t run_index) const {
          volume_.record().runs[run_index].disks.size();
 }
 
-Task<> HomeReconciler::ReadFeatureLevel() {
-  const auto needs_repair = [&](size_t index) {
-    const auto is_missing = [&](DiskId disk) { return !runs_[index].FindReadableHome(disk); };
-    return std::ranges::any_of(volume_.record().runs[index].disks, is_missing) &&
-           HasLostHome(index);
-  };
-  if (volume_.feature_level() >= kPartialReplacementFeatureLevel ||
-      std::ranges::none_of(std::views::iota(size_t{0}, runs_.size()), needs_repair)) {
-    co_return;
-  }
-  const auto stored =
-      co_await GetRecord<FeatureLevelRecord>(volume_.host().metadata, std::string());
-  if (stored) volume_.set_feature_level(stored->record.level);
-  if (volume_.feature_level() >= kReplacementFeatureLevel) {
-    can_use_replacements_ = can_use_replacements_.value_or(true);
-  }
-}
-
 bool HomeReconciler::StartCopies() {
   // Runs with the fewest copies come first. The targets of a run rotate after a failure, and one
   // that needs a replacement precedes a copy.
@@ -219,7 +199,7 @@ void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
     if (can_catch_up || (home.replacement && home.IsOutdated())) return;
     if (home.replacement) replacement_id = home.id;
   }
-  if (replacement_id == 0 && can_use_replacements_.value_or(false) && HasLostHome(run_index)) {
+  if (replacement_id == 0 && can_use_replacements_ && HasLostHome(run_index)) {
     if (target.IsLost()) return;
     tasks_.Spawn(RunStep(run_index, target.id, AddReplacement(run_index, target)));
   } else if (CanStartCopy(run, target) && (replacement_id == 0 || !AwaitsReturn(run_index))) {

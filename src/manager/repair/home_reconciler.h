@@ -46,7 +46,6 @@ class HomeReconciler {
   bool HasLostHome(size_t run_index) const;
   // True if the run is complete again once some nodes return within their repair delay.
   bool AwaitsReturn(size_t run_index) const;
-  Task<> ReadFeatureLevel();
 
   // Returns true if a desired home is missing.
   bool StartCopies();
@@ -73,7 +72,7 @@ class HomeReconciler {
   HomeDropper dropper_{volume_, runs_, committer_};
   std::map<size_t, CopyState> copy_states_;  // By run index.
   std::set<DiskId> active_targets_;
-  std::optional<bool> can_use_replacements_;  // Unset below the feature level.
+  bool can_use_replacements_ = true;  // See FillReplacement.
   // Bounds the comparisons of one transaction.
   Semaphore addition_slots_{32};
   TaskScope tasks_;

@@ -1,5 +1,4 @@
 #include "manager/testing/manager_fixture.h"
-#include "metadata/feature_level.h"
 #include "metadata/records.h"
 
 namespace spindown::manager {
@@ -149,17 +148,6 @@ TEST_F(ReplacementTest, SmallBacklogLeavesTheLostHomeReadable) {
   WriteChanges();
   world_.RunFor(5min);
   EXPECT_TRUE(IsReadable(2));
-}
-
-TEST_F(ReplacementTest, EarlierFeatureLevelGetsAPlainCopy) {
-  ASSERT_TRUE(metadata_.Commit(
-      {.puts = {{MakeKey<FeatureLevelRecord>(""), EncodeRecord(FeatureLevelRecord{2})}}}));
-  SetSecondHome(7);
-  WriteChanges();
-  ASSERT_TRUE(WaitUntil([&] { return IsReadable(7) && GetReport().offloaded_bytes == 0; }));
-  EXPECT_EQ(CountProbeHits("manager.replacement_reclaimed"), 0);
-  KillNode(1);
-  ExpectChanges();
 }
 
 TEST_F(ReplacementTest, CatchUpSkipsAnOutdatedReplacement) {

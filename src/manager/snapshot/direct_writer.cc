@@ -6,13 +6,10 @@
 
 #include "base/byte_ranges.h"
 #include "manager/reclaim/home_writer.h"
-#include "metadata/feature_level.h"
-#include "metadata/records.h"
 
 namespace spindown::manager {
 namespace {
 
-constexpr Duration kLevelReadInterval = 5s;
 constexpr Duration kWriterPollInterval = 20ms;
 constexpr Duration kWriterTimeout = 2s;
 
@@ -49,18 +46,6 @@ std::unexpected<Error> MakeUnwritableError() {
 }
 
 }  // namespace
-
-bool DirectWriter::CheckSupport() {
-  if (!is_supported_ && level_read_.empty()) level_read_.Spawn(ReadFeatureLevel());
-  return is_supported_;
-}
-
-Task<> DirectWriter::ReadFeatureLevel() {
-  const auto stored =
-      co_await GetRecord<FeatureLevelRecord>(volume_.host().metadata, std::string());
-  is_supported_ = stored && stored->record.level >= kDirectPreservationFeatureLevel;
-  co_await volume_.clock().SleepFor(kLevelReadInterval);
-}
 
 std::vector<Run*> DirectWriter::ListStoreRuns() const {
   std::vector<Run*> store_runs;

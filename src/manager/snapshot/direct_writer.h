@@ -17,8 +17,6 @@ class DirectWriter {
   DirectWriter(const VolumeCopies& copies, WritePath& write_path)
       : copies_(copies), volume_(copies.volume), runs_(copies.runs), write_path_(write_path) {}
 
-  // False until the cluster is known to have kDirectPreservationFeatureLevel. Starts to read that.
-  bool CheckSupport();
   // True if every home of the store is readable and available.
   bool AreHomesAvailable() const;
   // True if no home of the store lacks a committed record.
@@ -32,7 +30,6 @@ class DirectWriter {
   Task<Result<>> DiscardUnappliedRecords() { return WriteRuns(ListStoreRuns(), {}); }
 
  private:
-  Task<> ReadFeatureLevel();
   std::vector<Run*> ListStoreRuns() const;
   Task<Result<>> WriteRuns(std::vector<Run*> runs, std::vector<WritePiece> pieces);
 
@@ -40,8 +37,6 @@ class DirectWriter {
   VolumeContext& volume_;
   RunTable& runs_;
   WritePath& write_path_;
-  bool is_supported_ = false;
-  TaskScope level_read_;
 };
 
 }  // namespace spindown::manager

@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "manager/testing/manager_fixture.h"
-#include "metadata/feature_level.h"
 #include "metadata/records.h"
 #include "rpc/log_messages.h"
 #include "rpc/snapshot_messages.h"
@@ -265,18 +264,6 @@ TEST_F(DirectWriterTest, ReserveIsUsedWhileAStoreHomeIsUnresponsive) {
     return GetStoredState().runs[0].homes[0].watermark > record_.snapshots[0].version;
   })) << GetReport().blocked_reason;
   GetProcess(6).Resume();
-  ExpectSnapshot();
-}
-
-TEST_F(DirectWriterTest, EarlierFeatureLevelWaitsForLogSpace) {
-  ASSERT_TRUE(metadata_.Commit(
-      {.puts = {{MakeKey<FeatureLevelRecord>(""), EncodeRecord(FeatureLevelRecord{4})}}}));
-  OverwriteUnitsAndFillLogs();
-  for (const NodeId node : {5, 6}) GetView(node).reclaim_mode = ReclaimMode::kEager;
-  EXPECT_FALSE(WaitForReclaim());
-  FreeLogs();
-  ASSERT_TRUE(WaitForReclaim());
-  EXPECT_EQ(CountProbeHits("snapshot.unit_preserved_directly"), 0);
   ExpectSnapshot();
 }
 

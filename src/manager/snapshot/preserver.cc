@@ -218,8 +218,7 @@ bool Preserver::ShouldBypassLogs() const {
   return (volume_.phase() != ManagerPhase::kServing ||
           io_.GetLogFillFraction() >= kMaxExcessPreservationFill ||
           cancelled_batch_count_ >= kMaxCancelledBatchCount) &&
-         !volume_.directive().should_quiesce && !volume_.waits().HasWait(WaitReason::kMetadata) &&
-         direct_writer_.CheckSupport();
+         !volume_.directive().should_quiesce && !volume_.waits().HasWait(WaitReason::kMetadata);
 }
 
 bool Preserver::MustBypassLogs() const {

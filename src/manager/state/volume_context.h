@@ -46,10 +46,6 @@ class VolumeContext {
   // at most `max_length` bytes long.
   Result<> ValidateRange(ByteRange range, uint64_t max_length) const;
 
-  // A lower bound of the cluster's feature level, which is read once a run needs a repair.
-  uint32_t feature_level() const { return feature_level_; }
-  void set_feature_level(uint32_t level) { feature_level_ = level; }
-
   ManagerPhase phase() const { return phase_; }
   void StartServing();
   // The host destroys the manager soon afterwards, never inline.
@@ -91,7 +87,6 @@ class VolumeContext {
   VolumeRecord record_;
   Revision record_revision_ = 0;
   uint64_t size_ = 0;
-  uint32_t feature_level_ = 0;
 
   ChangeSignal reclaim_requested_;
   ChangeSignal relog_requested_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "metadata/feature_level.h"
 #include "metadata/records.h"
 
 namespace spindown::manager {
@@ -61,9 +60,6 @@ void ManagerFixture::StartCluster() {
     if (node > 2) GetDisk(node).Wake();
   }
   world_.RunFor(14s);
-  ASSERT_TRUE(
-      metadata_.Commit({.puts = {{MakeKey<FeatureLevelRecord>(""),
-                                  EncodeRecord(FeatureLevelRecord{kSupportedFeatureLevel})}}}));
   StoreRecord();
   StartManager();
   tasks_.Spawn(RunController());

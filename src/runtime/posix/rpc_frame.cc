@@ -12,7 +12,8 @@ namespace spindown {
 namespace {
 
 constexpr uint32_t kMagic = 0x4E445053;  // "SPDN"
-constexpr uint8_t kWireVersion = 3;
+// Processes of different feature levels must not exchange messages; see metadata/feature_level.h.
+constexpr uint8_t kWireVersion = 4;
 constexpr size_t kMaxRetainedFieldsCapacity = 16 * kKiB;
 
 struct FrameHeader {
@@ -51,7 +52,8 @@ Result<> ValidateHeader(const FrameHeader& header) {
   }
   if (header.version != kWireVersion) {
     return MakeError(ErrorCode::kUnsupportedVersion,
-                     "the peer uses wire format version {}; this release supports version {}",
+                     "the peer uses wire format version {}; this release supports version {}, "
+                     "so restart every process of the cluster with the newer release",
                      header.version, kWireVersion);
   }
   if (header.header_checksum != ComputeHeaderChecksum(header) || header.kind > FrameKind::kError) {

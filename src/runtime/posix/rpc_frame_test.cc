@@ -36,7 +36,7 @@ class RpcFrameTest : public testing::Test {
 
 TEST_F(RpcFrameTest, EncodingIsStable) {
   EXPECT_EQ(absl::BytesToHexString(bytes),
-            "5350444e030003000700000000000000020000000400000078c0ec4d07aab86e080464617461");
+            "5350444e040003000700000000000000020000000400000078c0ec4dbe7c6347080464617461");
   EXPECT_TRUE(ParseFrame(bytes));
 }
 

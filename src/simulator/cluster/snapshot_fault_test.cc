@@ -22,7 +22,7 @@ class SnapshotFaultTest : public SnapshotTest {
     config.node.cache_size = cache_size;
     config.manager.lazy_reclaim_age = 10s;
     StartCluster(config, {{.name = "share", .size = kAll.length}});
-    Await(Sleep(1min));  // Until the feature level permits snapshots.
+    Await(Sleep(1min));
   }
 
   template <typename Record = VolumeRecord>

@@ -11,7 +11,7 @@ TEST_F(SnapshotGrowthTest, StoreGrowsWithTheDefaultDiskCapacityWhileHomesAreDown
   Config config{.node = {.disk_count = 1}};
   config.policy.name = "always-on";
   StartCluster(config, {{.name = "share", .size = kGiB, .replica_count = 3}});
-  Await(Sleep(1min));  // Until the feature level permits snapshots.
+  Await(Sleep(1min));
   ASSERT_TRUE(CreateSnapshot("share@old"));
   const uint64_t initial_size = GetVolume().record.GetPlacedSize(kSnapshotStoreOffset);
   for (const NodeId node : {3, 4}) {
