@@ -66,3 +66,25 @@ for name in striping replacement snapshot; do
     echo "caught $bug"
   done
 done
+
+# Usage: list_extent_macros HOME_COUNT EXTENT_COUNT WRITE_COUNT FAILOVER_COUNT ROLLBACK_COUNT
+list_extent_macros() {
+  printf '%s\n' "-DHOME_COUNT=$1" "-DEXTENT_COUNT=$2" "-DWRITE_COUNT=$3" "-DFAILOVER_COUNT=$4" \
+    "-DROLLBACK_COUNT=$5"
+}
+
+model="$model_directory/extents.pml"
+for bounds in "3 1 2 1 0" "3 2 1 1 1" "3 2 2 0 1" "4 1 1 1 1"; do
+  read -ra counts <<<"$bounds"
+  mapfile -t macros < <(list_extent_macros "${counts[@]}")
+  verify_model "extents ${macros[*]}" "${macros[@]}"
+done
+for bug in $(list_bugs); do
+  # A trim needs one extent, and a pass beside a copy needs two.
+  extent_count=1
+  [[ $bug != BUG_COPY_WITHOUT_PASS ]] || extent_count=2
+  mapfile -t macros < <(list_extent_macros 3 "$extent_count" 2 1 1)
+  run_verifier -O0 "-D$bug" "${macros[@]}"
+  grep -q "assertion violated" output || fail_check "$bug violates no assertion"
+  echo "caught $bug"
+done
