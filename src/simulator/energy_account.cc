@@ -64,6 +64,9 @@ JoulesByCause EnergyAccount::ReadCauses() { return cause_meter_->Update().disk_j
 
 void EnergyAccount::RecordRunEnd() {
   run_end_ = ReadClusterMeters(cluster_);
+  // The meters of added servers start at zero.
+  run_start_.disks.resize(run_end_.disks.size());
+  run_start_.chassis.resize(run_end_.chassis.size());
   end_usage_ = SumDiskUsage();
   causes_ = cause_meter_->Update();
   cause_meter_.reset();

@@ -12,6 +12,8 @@ namespace {
 
 // Much shorter than a boot, so that no excess over a cap goes unseen.
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kSlowDiskDelay = 100ms;
+constexpr Duration kSlowNodeDelay = 20ms;
 
 // Returns the key with the highest value, or 0 for an empty map.
 NodeId FindTopNode(const std::map<NodeId, uint64_t>& values) {
@@ -57,6 +59,7 @@ void EventExecutor::RestorePower() {
 
 void EventExecutor::RestartNode(uint64_t index) {
   SimulatedServer& server = GetServer(index);
+  if (destroyed_nodes_.contains(server.id())) return;
   Leader* const leader = cluster_.FindLeader();
   if (!server.IsPowered() && leader != nullptr && leader->observation().cap) {
     leader->ApplyNodeAction(server.id(), NodeAction::kRestart);
@@ -66,8 +69,52 @@ void EventExecutor::RestartNode(uint64_t index) {
 }
 
 void EventExecutor::FailDisk(uint64_t index) {
-  const uint32_t disk_count = cluster_.config().node.disk_count;
-  GetServer(index / disk_count).SetDiskFault(index % disk_count, {.is_failed = true});
+  const DiskId disk = GetDisk(index);
+  cluster_.GetServer(disk.node).SetDiskFault(disk.index, {.is_failed = true});
+  repair_timer_.ExcludeUnit({disk.node, disk.index});
+  failed_disks_.insert(disk);
+}
+
+void EventExecutor::DelayDisk(uint64_t index) {
+  const DiskId disk = GetDisk(index);
+  if (failed_disks_.contains(disk)) return;
+  cluster_.GetServer(disk.node).SetDiskFault(disk.index, {.access_delay = kSlowDiskDelay});
+}
+
+void EventExecutor::DelayNode(uint64_t index) {
+  cluster_.world().fabric().SetSendDelay(GetServer(index).address(), kSlowNodeDelay);
+}
+
+void EventExecutor::DestroyAndRemoveNode(uint64_t index) {
+  DestroyServer(GetServer(index).id());
+  DeclareDestroyed(GetServer(index).id());
+}
+
+void EventExecutor::DestroyAndRemoveRack(uint64_t index) {
+  std::vector<std::string> racks;
+  for (const SimulatedServer& server : cluster_.servers()) {
+    if (std::ranges::count(racks, server.rack()) == 0) racks.push_back(server.rack());
+  }
+  const std::string& rack = racks[index % racks.size()];
+  // A server without a label is a rack by itself.
+  if (rack.empty()) return DestroyAndRemoveNode(index);
+  for (const SimulatedServer& server : cluster_.servers()) {
+    if (server.rack() == rack) DestroyAndRemoveNode(server.id() - 1);
+  }
+}
+
+void EventExecutor::AddRack(uint64_t server_count) {
+  const bool has_labels = !cluster_.servers().front().rack().empty();
+  const std::string rack = has_labels ? fmt::format("added{}", cluster_.servers().size()) : "";
+  for (uint64_t count = 0; count < server_count; ++count) cluster_.AddServer(rack);
+}
+
+void EventExecutor::DrainNode(uint64_t index) {
+  const StorageUnit unit{GetServer(index).id()};
+  tasks_.Spawn(
+      SendToLeader([unit](Leader& leader) { return leader.StartEvacuation({.unit = unit}); }));
+  repair_timer_.ExcludeUnit(unit);
+  repair_timer_.RecordFault();
 }
 
 void EventExecutor::KillServingNode() {
@@ -145,10 +192,12 @@ void EventExecutor::RestoreMainsPower() {
 }
 
 void EventExecutor::RemoveDestroyedServers() {
-  for (const NodeId node : destroyed_nodes_) {
-    tasks_.Spawn(SendToLeader<std::vector<VolumeLoss>>(
-        [node](Leader& leader) { return leader.DeclareDestroyed({node}); }));
-  }
+  for (const NodeId node : destroyed_nodes_) DeclareDestroyed(node);
+}
+
+void EventExecutor::DeclareDestroyed(NodeId node) {
+  tasks_.Spawn(SendToLeader<std::vector<VolumeLoss>>(
+      [node](Leader& leader) { return leader.DeclareDestroyed({node}); }));
 }
 
 nlohmann::ordered_json EventExecutor::BuildReport(const LatencyRecorder& recorder) const {
@@ -182,11 +231,17 @@ nlohmann::ordered_json EventExecutor::BuildReport(const LatencyRecorder& recorde
       power_cut["recovery_seconds"] = ToSeconds(*time);
     }
   }
+  repair_timer_.AddToReport(report);
   return report;
 }
 
 SimulatedServer& EventExecutor::GetServer(uint64_t index) {
   return cluster_.servers()[index % cluster_.servers().size()];
+}
+
+DiskId EventExecutor::GetDisk(uint64_t index) {
+  const uint32_t disk_count = cluster_.config().node.disk_count;
+  return {GetServer(index / disk_count).id(), static_cast<uint32_t>(index % disk_count)};
 }
 
 uint32_t EventExecutor::CountPoweredServers() {
@@ -204,6 +259,7 @@ double EventExecutor::SumWatts() {
 void EventExecutor::DestroyServer(NodeId node) {
   if (node == 0) return;
   destroyed_nodes_.insert(node);
+  repair_timer_.ExcludeUnit({node});
   cluster_.GetServer(node).power().SetMainsPower(false);
   cluster_.GetServer(node).storage().EraseAllFiles();
 }

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "simulator/load_driver.h"
+#include "simulator/repair_timer.h"
 
 namespace spindown {
 
@@ -28,6 +29,16 @@ class EventExecutor {
   // During a shed, a server that is off waits for room in the cap, as with `node restart`.
   void RestartNode(uint64_t index);
   void FailDisk(uint64_t index);
+  // Both last until the end of the run.
+  void DelayDisk(uint64_t index);
+  void DelayNode(uint64_t index);
+  // Both include `node remove --destroyed`. Racks count in the order of their first servers.
+  void DestroyAndRemoveNode(uint64_t index);
+  void DestroyAndRemoveRack(uint64_t index);
+  void AddRack(uint64_t server_count);
+  void DrainNode(uint64_t index);
+  // Starts `repair_seconds` again.
+  void RecordFault() { repair_timer_.RecordFault(); }
   // Kills a random one of the nodes that have a manager or a log stream.
   void KillServingNode();
   // Destroys the server that holds the only powered home of the most awake volumes.
@@ -48,7 +59,7 @@ class EventExecutor {
 
   // True while shutdowns are forced, and so exempt from promise P3.
   bool is_in_emergency() const { return is_in_emergency_; }
-  // Returns `sheds` and, after such a fault, `power_cut` and `rack_loss`.
+  // Returns `sheds` and, after such a fault, `power_cut`, `rack_loss` and `repair_seconds`.
   nlohmann::ordered_json BuildReport(const LatencyRecorder& recorder) const;
 
  private:
@@ -81,7 +92,9 @@ class EventExecutor {
   Duration GetElapsedTime() const { return clock_.GetTime() - start_time_; }
   uint32_t CountPoweredServers();
   double SumWatts();
+  DiskId GetDisk(uint64_t index);
   void DestroyServer(NodeId node);
+  void DeclareDestroyed(NodeId node);
   // Repeats `operation(leader)` until one leader completes it.
   template <typename T, typename Operation>
   Task<Result<T>> CallLeader(Operation operation);
@@ -102,6 +115,8 @@ class EventExecutor {
   std::optional<RackLogs> destroyed_rack_;
   bool is_in_emergency_ = false;
   std::set<NodeId> destroyed_nodes_;
+  std::set<DiskId> failed_disks_;
+  RepairTimer repair_timer_{cluster_};
   TaskScope tasks_;
   TaskScope sheds_in_progress_;
 };

@@ -25,7 +25,11 @@ constexpr double kImportBytesPerSecondPerServer = 2e6;
 // The disturbance lasts until another server can have shut down, booted and spun up.
 void AddFault(Scenario& scenario, Duration time, std::function<void(EventExecutor&)> apply) {
   const Duration end_time = time + scenario.config.node.boot_time + 30s;
-  scenario.events.push_back({time, std::move(apply), Disturbance::kFault, end_time});
+  const auto inject = [apply = std::move(apply)](EventExecutor& executor) {
+    apply(executor);
+    executor.RecordFault();
+  };
+  scenario.events.push_back({time, inject, Disturbance::kFault, end_time});
 }
 
 void AddShed(Scenario& scenario, double percent, Duration time, Duration end_time) {
@@ -163,10 +167,18 @@ Result<Scenario> MakeNamedScenario(std::string_view name, const Config& config,
 void AddWorkloadEvents(Scenario& scenario, std::span<const WorkloadEvent> events) {
   using enum WorkloadEventKind;
   for (auto event = events.begin(); event != events.end(); ++event) {
-    const auto add_fault = [&](void (EventExecutor::*inject)(uint64_t)) {
-      AddFault(scenario, event->time, [inject, index = event->target_index](auto& executor) {
-        (executor.*inject)(index);
-      });
+    using Action = void (EventExecutor::*)(uint64_t);
+    const auto bind_argument = [&](Action action) {
+      return [action, index = event->target_index](EventExecutor& executor) {
+        (executor.*action)(index);
+      };
+    };
+    const auto add_fault = [&](Action action) {
+      AddFault(scenario, event->time, bind_argument(action));
+    };
+    // The latency target holds during an operator's command.
+    const auto add_operation = [&](Action action) {
+      scenario.events.push_back({event->time, bind_argument(action)});
     };
     switch (event->kind) {
       case kPowerCapPercent: {
@@ -190,6 +202,24 @@ void AddWorkloadEvents(Scenario& scenario, std::span<const WorkloadEvent> events
         break;
       case kFailDisk:
         add_fault(&EventExecutor::FailDisk);
+        break;
+      case kSlowDisk:
+        add_fault(&EventExecutor::DelayDisk);
+        break;
+      case kSlowNode:
+        add_fault(&EventExecutor::DelayNode);
+        break;
+      case kDestroyNode:
+        add_fault(&EventExecutor::DestroyAndRemoveNode);
+        break;
+      case kDestroyRack:
+        add_fault(&EventExecutor::DestroyAndRemoveRack);
+        break;
+      case kAddRack:
+        add_operation(&EventExecutor::AddRack);
+        break;
+      case kDrainNode:
+        add_operation(&EventExecutor::DrainNode);
         break;
     }
   }

@@ -65,6 +65,7 @@ TimelineSampler::TimelineSampler(SimulatedCluster& cluster)
 
 TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests, JoulesByCause causes) {
   MeterSnapshot meters = ReadClusterMeters(cluster_);
+  previous_meters_.disks.resize(meters.disks.size());  // For added servers.
   const double seconds = ToSeconds(meters.time - previous_meters_.time);
   TimelineRow row;
   row.values = {

@@ -15,6 +15,7 @@ constexpr auto kEventColumns = std::to_array<CsvColumn>({
     {.name = "argument", .aliases = "argument arg value", .is_optional = true},
 });
 constexpr size_t kArgumentColumn = 2;
+constexpr uint64_t kMaxAddedServerCount = 1000;
 
 Result<double> ParsePercentage(const CsvReader& csv) {
   std::string_view text = csv.fields()[kArgumentColumn];
@@ -40,7 +41,9 @@ Result<WorkloadEvent> ParseEvent(const CsvReader& csv, int64_t origin_timestamp_
   if (event.kind == WorkloadEventKind::kPowerCapPercent) {
     SPINDOWN_ASSIGN_OR_RETURN(event.shed_percent, ParsePercentage(csv));
   } else {
-    SPINDOWN_ASSIGN_OR_RETURN(event.target_index, csv.GetUnsigned(kArgumentColumn, UINT64_MAX));
+    const uint64_t max_value =
+        event.kind == WorkloadEventKind::kAddRack ? kMaxAddedServerCount : UINT64_MAX;
+    SPINDOWN_ASSIGN_OR_RETURN(event.target_index, csv.GetUnsigned(kArgumentColumn, max_value));
   }
   return event;
 }

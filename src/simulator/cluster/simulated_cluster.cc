@@ -88,13 +88,15 @@ SimulatedCluster::SimulatedCluster(VirtualWorld& world, SimulatedClusterOptions 
 
 SimulatedCluster::~SimulatedCluster() = default;
 
-SimulatedServer& SimulatedCluster::AddServer() {
+SimulatedServer& SimulatedCluster::AddServer(std::optional<std::string> rack) {
+  if (!rack && !options_.racks.empty())
+    rack = options_.racks[servers_.size() % options_.racks.size()];
   SimulatedServer& server = servers_.emplace_back(SimulatedServerOptions{
       .world = world_,
       .metadata = metadata_,
       .config = options_.config,
       .id = static_cast<NodeId>(servers_.size() + 1),
-      .rack = options_.racks.empty() ? "" : options_.racks[servers_.size() % options_.racks.size()],
+      .rack = rack.value_or(""),
       .storage = options_.storage,
       .bmc_state_lag = options_.bmc_state_lag,
       .observe_process_end = [this](SimulatedServer& ending_server, ProcessEndCause cause) {

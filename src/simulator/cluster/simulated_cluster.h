@@ -40,8 +40,8 @@ class SimulatedCluster {
   // In the order of their node IDs, which start at 1.
   std::deque<SimulatedServer>& servers() { return servers_; }
   SimulatedServer& GetServer(NodeId node) { return servers_[node - 1]; }
-  // Starts a server with the next node ID.
-  SimulatedServer& AddServer();
+  // Starts a server with the next node ID. `rack` overrides SimulatedClusterOptions::racks.
+  SimulatedServer& AddServer(std::optional<std::string> rack = std::nullopt);
   // Partitions the servers of `rack` from all other hosts, but not from each other.
   void SetRackConnected(std::string_view rack, bool is_connected);
   void AddProcessEndObserver(ProcessEndObserver observer);
