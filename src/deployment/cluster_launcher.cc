@@ -9,6 +9,7 @@
 #include "base/result_macros.h"
 #include "deployment/cluster_access.h"
 #include "deployment/cluster_shutdown.h"
+#include "metadata/feature_level.h"
 #include "runtime/posix/tcp.h"
 
 namespace spindown {
@@ -21,6 +22,8 @@ constexpr Duration kEmergencyEndTimeout = 30s;
 constexpr Duration kAddressReleaseTimeout = 2s;
 // A process that was killed just before the launcher was created can still hold its PID file.
 constexpr Duration kKilledProcessExitTime = 250ms;
+constexpr std::string_view kOldReleaseAdvice =
+    "still runs an earlier release; run `spindown cluster down` first";
 
 TimePoint GetTime() { return std::chrono::steady_clock::now(); }
 
@@ -108,7 +111,10 @@ Result<> ClusterLauncher::WaitUntil(Duration timeout, const std::function<Result
       if (!handle->HasExited()) continue;
       return MakeError(ErrorCode::kUnavailable, "{}", DescribeExit(description));
     }
-    if (checked || HasError(checked, ErrorCode::kPermissionDenied)) return checked;
+    if (checked || HasError(checked, ErrorCode::kPermissionDenied) ||
+        HasError(checked, ErrorCode::kUnsupportedVersion)) {
+      return checked;
+    }
     if (GetTime() >= deadline) {
       return MakeError(ErrorCode::kTimeout, "not ready after {} s: {}", timeout / 1s,
                        checked.error().message);
@@ -128,7 +134,15 @@ Result<> ClusterLauncher::WaitForStatus(Duration timeout,
   ApiClient client(options);
   return WaitUntil(timeout, [&]() -> Result<> {
     SPINDOWN_ASSIGN_OR_RETURN(const ApiJson status, client.Call({.target = "/v1/status"}));
-    return check(status);
+    if (status.value("feature_level", 0U) < kSupportedFeatureLevel) {
+      return MakeError(ErrorCode::kUnsupportedVersion, "the controller {}", kOldReleaseAdvice);
+    }
+    Result<> checked = check(status);
+    if (!checked && !status.at("outdated_members").empty()) {
+      checked.error().message += fmt::format(
+          "; possibly one of {} {}", status.at("outdated_members").dump(), kOldReleaseAdvice);
+    }
+    return checked;
   });
 }
 

@@ -293,8 +293,9 @@ Task<> SnapshotStore::StoreEntries(std::vector<UnloggedEntry> entries) {
   std::ranges::transform(entries, std::back_inserter(slots), &UnloggedEntry::slot_index);
   std::ranges::transform(unlogged_entries, std::back_inserter(slots), &UnloggedEntry::slot_index);
   std::ranges::sort(slots);
-  if (!co_await io_.TryLogging(WriteEntries(slots)))
+  if (!co_await io_.TryLogging(WriteEntries(slots))) {
     co_return co_await unlogged_.AddEntries(entries);
+  }
   // The removal needs the metadata store. Until it completes, each of these entries equals the one
   // in its sector, or belongs to a free slot that AllocateSlots skips.
   entry_removals_.Spawn(unlogged_.RemoveEntries(unlogged_entries));
