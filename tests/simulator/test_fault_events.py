@@ -12,7 +12,7 @@ ARGUMENTS = ["--nodes=6", "--disks-per-node=2", "--racks=3", "--set=disk.capacit
 
 @pytest.fixture
 def simulate(tmp_path):
-    """Return a function that reads and writes one volume for 200 s, with events after 20 s."""
+    """Return a function that reads and writes one volume for 200 s, with an event each second."""
 
     def run_simulation(*events, exit_code=0):
         inputs = {
@@ -21,7 +21,7 @@ def simulate(tmp_path):
                 for index in range(2000)
             ),
             "volumes": f"0,{VOLUME_SIZE}\n",
-            "events": "".join(f"20000000,{event}\n" for event in events),
+            "events": "".join(f"{time}000000,{event}\n" for time, event in enumerate(events, 20)),
         }
         arguments = [*ARGUMENTS, "--policy=always-on", "--json"]
         for name, contents in inputs.items():
@@ -43,7 +43,7 @@ def simulate(tmp_path):
 )
 def test_slow_parts_delay_reads_and_need_no_repair(simulate, event, count, min_latency_ms):
     report = simulate(*(f"{event},{index}" for index in range(count)))
-    assert report["read_p99_ms"] > min_latency_ms > simulate()["read_p99_ms"]
+    assert report["fault_windows"]["read_max_ms"] > min_latency_ms > simulate()["read_max_ms"]
     assert "repair_seconds" not in report
 
 

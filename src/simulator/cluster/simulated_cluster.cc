@@ -89,8 +89,9 @@ SimulatedCluster::SimulatedCluster(VirtualWorld& world, SimulatedClusterOptions 
 SimulatedCluster::~SimulatedCluster() = default;
 
 SimulatedServer& SimulatedCluster::AddServer(std::optional<std::string> rack) {
-  if (!rack && !options_.racks.empty())
+  if (!rack && !options_.racks.empty()) {
     rack = options_.racks[servers_.size() % options_.racks.size()];
+  }
   SimulatedServer& server = servers_.emplace_back(SimulatedServerOptions{
       .world = world_,
       .metadata = metadata_,
