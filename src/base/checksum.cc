@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/sector_hash_avx2.h"
 #include "base/units.h"
 
 namespace spindown {
@@ -23,6 +24,19 @@ uint32_t WeighSectors(uint32_t sector_checksum, uint64_t first_index, uint64_t s
   return weight * std::min(sector_checksum, UINT32_MAX - 1) % kDataChecksumModulus;
 }
 
+// Returns the XXH3 hash of the whole `sector`, minus that of zeros.
+uint32_t HashSector(std::string_view sector) {
+  static_assert(kHashedSectorSize == kSectorSize);
+  static const uint64_t kHashOfZeros =
+      XXH3_64bits(std::string(kSectorSize, '\0').data(), kSectorSize);
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("avx2")) {
+    return XXH3_64bits(sector.data(), sector.size()) - kHashOfZeros;
+  }
+#endif
+  return HashSectorWithAvx2(&sector.front()) - kHashOfZeros;
+}
+
 // The XXH3 hash of one sector that is padded with zeros, minus that of zeros.
 class SectorHash {
  public:
@@ -40,16 +54,11 @@ class SectorHash {
 
   uint64_t size() const { return tags_.size(); }
   uint32_t value() const {
-    static const uint64_t kHashOfZeros = HashBytes(std::string(kSectorSize, '\0'));
     const std::string_view bytes = copied_bytes_.empty() ? contiguous_bytes_ : copied_bytes_;
-    return tags_.value() + (bytes.empty() ? 0 : HashBytes(bytes) - kHashOfZeros);
+    return tags_.value() + (bytes.empty() ? 0 : HashSector(bytes));
   }
 
  private:
-  static uint64_t HashBytes(std::string_view bytes) {
-    return XXH3_64bits(bytes.data(), bytes.size());
-  }
-
   std::string_view contiguous_bytes_;
   std::string copied_bytes_;  // Of a sector that spans several segments.
   DataChecksum tags_;         // Of the sector with zeros in place of its bytes.
@@ -71,6 +80,13 @@ uint32_t SumSectorChecksums(const Payload& data, uint64_t offset) {
         }
         sector_index += sector_count;
         position += sector_count * kSectorSize;
+        continue;
+      }
+      if (std::is_same_v<SectorChecksum, SectorHash> && sector.size() == 0 && sector_count > 0) {
+        const std::string_view bytes = segment.bytes();
+        for (uint64_t count = 0; count < sector_count; ++count, position += kSectorSize) {
+          sum += WeighSectors(HashSector(bytes.substr(position, kSectorSize)), sector_index++, 1);
+        }
         continue;
       }
       const uint64_t length = std::min(segment.length - position, kSectorSize - sector.size());
