@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -16,20 +17,9 @@ namespace {
 
 // A ring of this size occupies 8 KiB, so that 1,000 processes fit 8 MiB of locked memory.
 constexpr size_t kSubmissionQueueSize = 64;
-constexpr size_t kCompletionQueueSize = 2 * kSubmissionQueueSize;
 constexpr size_t kMaxBatchSize = 32;
+constexpr Duration kSubmitRetryDelay = 1ms;
 constexpr int kDiscardMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-
-struct Batch {
-  size_t pending_count = 0;
-  WaitQueue completed;
-};
-
-// The user data of a submission.
-struct Submission {
-  FileOperation* operation;
-  Batch* batch;
-};
 
 void PrepareEntry(io_uring_sqe* entry, int descriptor, const FileOperation& operation) {
   const auto& [kind, range, vectors, result] = operation;
@@ -66,9 +56,14 @@ ssize_t CallBlocking(int descriptor, const FileOperation& operation) {
 
 }  // namespace
 
-IoRing::IoRing(EventLoop& loop)
-    : loop_(loop), ring_(std::make_unique<io_uring>()), completion_slots_(kCompletionQueueSize) {
-  if (const int result = io_uring_queue_init(kSubmissionQueueSize, ring_.get(), 0); result < 0) {
+IoRing::IoRing(EventLoop& loop) : loop_(loop), ring_(std::make_unique<io_uring>()) {
+  int result = io_uring_queue_init(kSubmissionQueueSize, ring_.get(), 0);
+  // Linux before 5.5 drops the completions that exceed the ring.
+  if (result == 0 && (ring_->features & IORING_FEAT_NODROP) == 0) {
+    io_uring_queue_exit(ring_.get());
+    result = -EOPNOTSUPP;
+  }
+  if (result < 0) {
     spdlog::warn("io_uring is unavailable ({}); file I/O blocks the event loop",
                  std::generic_category().message(-result));
     ring_.reset();
@@ -100,13 +95,13 @@ Task<> IoRing::Execute(int descriptor, std::span<FileOperation> operations, Orde
   }
   while (!operations.empty()) {
     const size_t count = std::min(operations.size(), kMaxBatchSize);
-    co_await ExecuteBatch(descriptor, operations.first(count), order);
-    operations = operations.subspan(count);
+    if (co_await ExecuteBatch(descriptor, operations.first(count), order)) {
+      operations = operations.subspan(count);
+    }
   }
 }
 
-Task<> IoRing::ExecuteBatch(int descriptor, std::span<FileOperation> operations, Order order) {
-  const Semaphore::Permit permit = co_await completion_slots_.Acquire(operations.size());
+Task<bool> IoRing::ExecuteBatch(int descriptor, std::span<FileOperation> operations, Order order) {
   // A chain of linked entries must not span two submissions.
   while (io_uring_sq_space_left(ring_.get()) < operations.size()) {
     co_await operations_submitted_.Wait();
@@ -122,20 +117,34 @@ Task<> IoRing::ExecuteBatch(int descriptor, std::span<FileOperation> operations,
       io_uring_sqe_set_flags(entry, IOSQE_IO_LINK | IOSQE_ASYNC);
     }
   }
+  queued_batches_.insert(queued_batches_.end(), operations.size(), &batch);
   operations_queued_.NotifyOne();
   co_await batch.completed.Wait();
+  // The sync of a split chain may have preceded its writes. A repetition must not hide an error,
+  // which a sync reports only once.
+  co_return !batch.is_split || order == Order::kConcurrent ||
+      std::ranges::any_of(operations,
+                          [](const FileOperation& operation) { return operation.result < 0; });
 }
 
 Task<> IoRing::SubmitOperations() {
   while (true) {
     if (io_uring_sq_ready(ring_.get()) == 0) co_await operations_queued_.Wait();
     co_await loop_.WaitForEndOfIteration();
-    const int queued_count = static_cast<int>(io_uring_sq_ready(ring_.get()));
-    // A partial submission, for lack of kernel memory, could separate a sync from its writes.
-    SPINDOWN_CHECK(io_uring_submit(ring_.get()) == queued_count);
-    submitted_count_ += queued_count;
+    // The kernel stops at an invalid entry, when it lacks memory, or while completions overflow.
+    const int result = io_uring_submit(ring_.get());
+    SPINDOWN_CHECK(result >= 0 || result == -EAGAIN || result == -EBUSY || result == -EINTR ||
+                   result == -ENOMEM);
+    const size_t count = std::max(result, 0);
+    if (count > 0 && count < queued_batches_.size() &&
+        queued_batches_[count - 1] == queued_batches_[count]) {
+      queued_batches_[count]->is_split = true;
+    }
+    queued_batches_.erase(queued_batches_.begin(), queued_batches_.begin() + count);
+    submitted_count_ += count;
     operations_submitted_.NotifyAll();
     ReapCompletions();  // Reads from the page cache have already completed.
+    if (count == 0) co_await loop_.clock().SleepFor(kSubmitRetryDelay);
   }
 }
 

@@ -4,10 +4,10 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/units.h"
 #include "runtime/posix/event_loop.h"
-#include "runtime/semaphore.h"
 
 struct io_uring;  // NOLINT(readability-identifier-naming)
 
@@ -25,6 +25,10 @@ struct FileOperation {
 
 // Executes file operations through io_uring, with one system call for each iteration of the event
 // loop. Where the kernel denies io_uring, as in most containers, operations block the event loop.
+//
+// Only the queue depth of each device bounds the operations in progress, so a file that hangs
+// delays no other. A ring for each device would exceed the limit on locked memory on a host with
+// many nodes.
 class IoRing {
  public:
   enum class Order {
@@ -42,14 +46,26 @@ class IoRing {
   Task<> Execute(int descriptor, std::span<FileOperation> operations, Order order);
 
  private:
-  Task<> ExecuteBatch(int descriptor, std::span<FileOperation> operations, Order order);
+  struct Batch {
+    size_t pending_count = 0;
+    bool is_split = false;  // The kernel took its entries in several submissions.
+    WaitQueue completed;
+  };
+  // The user data of an entry.
+  struct Submission {
+    FileOperation* operation;
+    Batch* batch;
+  };
+
+  // Returns false if the operations must be repeated, because their order was not enforced.
+  Task<bool> ExecuteBatch(int descriptor, std::span<FileOperation> operations, Order order);
   Task<> SubmitOperations();
   Task<> PollCompletions();
   void ReapCompletions();
 
   EventLoop& loop_;
-  std::unique_ptr<io_uring> ring_;  // Null if io_uring is unavailable.
-  Semaphore completion_slots_;
+  std::unique_ptr<io_uring> ring_;      // Null if io_uring is unavailable.
+  std::vector<Batch*> queued_batches_;  // For each entry that the kernel has not taken.
   uint32_t submitted_count_ = 0;  // Operations that the kernel has accepted and not completed.
   WaitQueue operations_queued_;
   WaitQueue operations_submitted_;
