@@ -11,6 +11,10 @@ constexpr Duration kMaxMeanWaitInterval = 800us;
 constexpr Duration kMaxReceiverCallInterval = 25us;
 constexpr Duration kMaxWholePathCallInterval = 10us;
 constexpr uint32_t kMaxLowConcurrency = 6;
+// The wakeups on the path of a call are a small part of a longer one, which waits for a disk.
+constexpr Duration kMaxMeanCallDuration = 2500us;
+// An originator that waits for calls for less than this fraction of the time sets its own rate.
+constexpr int kMinBusyTimeDivisor = 4;
 constexpr uint32_t kToleratedTimeoutCount = 4;
 constexpr uint32_t kWaitsPerToleratedTimeout = 16;
 constexpr Duration kMaxBackoff = 32 * kWindow;
@@ -23,11 +27,17 @@ TimePoint GetNextMultiple(TimePoint time, Duration period) {
 
 }  // namespace
 
+bool PollingPolicy::Window::IsLimitedByWakeups(Duration elapsed) const {
+  return 2 * concurrent_outgoing_count <= outgoing_count &&
+         total_call_duration <= ended_count * kMaxMeanCallDuration &&
+         total_call_duration >= elapsed / kMinBusyTimeDivisor;
+}
+
 PollingAdvice PollingPolicy::Window::SelectAdvice(Duration elapsed) const {
   const bool should_whole_path_poll =
-      incoming_count > 0 ? 2 * whole_path_incoming_count >= incoming_count
-                         : 2 * concurrent_outgoing_count <= outgoing_count ||
-                               elapsed <= outgoing_count * kMaxWholePathCallInterval;
+      incoming_count > 0
+          ? 2 * whole_path_incoming_count >= incoming_count
+          : IsLimitedByWakeups(elapsed) || elapsed <= outgoing_count * kMaxWholePathCallInterval;
   if (should_whole_path_poll) return PollingAdvice::kWholePath;
   return elapsed <= concurrent_outgoing_count * kMaxReceiverCallInterval ? PollingAdvice::kReceiver
                                                                          : PollingAdvice::kNone;
@@ -51,6 +61,12 @@ bool PollingPolicy::BeginWait(TimePoint now) {
 void PollingPolicy::BeginOutgoingCall() {
   ++window_.outgoing_count;
   if (++concurrency_ > kMaxLowConcurrency) ++window_.concurrent_outgoing_count;
+}
+
+void PollingPolicy::EndOutgoingCall(Duration duration) {
+  --concurrency_;
+  ++window_.ended_count;
+  window_.total_call_duration += duration;
 }
 
 void PollingPolicy::RecordIncomingCall(PollingAdvice advice) {

@@ -15,10 +15,10 @@ enum class PollingAdvice : uint8_t {
 
 // Decides whether the event loop busy-polls before it blocks. Polling saves the wakeup of a core,
 // which dominates the latency of a small request; see journal/event-loop.md. The whole path of a
-// busy originator polls if few calls are in progress, so that latency limits their rate, or if so
-// many share the cost that it is small for each. At a lower rate of concurrent calls, only
-// their sender and receivers poll. Polling is suspended when polls time out, as they do if the
-// peers wait for disks or cores.
+// busy originator polls if wakeups limit the rate of its calls, which are then few, short and back
+// to back, or if so many share the cost that it is small for each. At a lower rate of concurrent
+// calls, only their sender and receivers poll. Polling is suspended when polls time out, as they do
+// if the peers wait for disks or cores.
 class PollingPolicy {
  public:
   static constexpr Duration kPollTimeout = 1ms;
@@ -28,7 +28,7 @@ class PollingPolicy {
   void RecordPollTimeout(TimePoint now);
 
   void BeginOutgoingCall();
-  void EndOutgoingCall() { --concurrency_; }
+  void EndOutgoingCall(Duration duration);
   void RecordIncomingCall(PollingAdvice advice);
   // Derived from the calls of the previous window. Outgoing calls carry this.
   PollingAdvice advice() const { return advice_; }
@@ -40,10 +40,13 @@ class PollingPolicy {
     uint32_t timeout_count = 0;
     uint32_t outgoing_count = 0;
     uint32_t concurrent_outgoing_count = 0;
+    uint32_t ended_count = 0;
+    Duration total_call_duration{};  // Of the outgoing calls that have ended.
     uint32_t incoming_count = 0;
     uint32_t advised_incoming_count = 0;
     uint32_t whole_path_incoming_count = 0;
 
+    bool IsLimitedByWakeups(Duration elapsed) const;
     PollingAdvice SelectAdvice(Duration elapsed) const;
   };
 

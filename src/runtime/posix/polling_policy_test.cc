@@ -21,7 +21,7 @@ class PollingPolicyTest : public testing::Test {
           polling_time += std::min(wait, PollingPolicy::kPollTimeout);
           if (wait > PollingPolicy::kPollTimeout) policy.RecordPollTimeout(now);
         }
-        policy.EndOutgoingCall();
+        policy.EndOutgoingCall(call_duration.value_or(wait));
         now += wait;
       }
     }
@@ -31,6 +31,7 @@ class PollingPolicyTest : public testing::Test {
   PollingPolicy policy;
   TimePoint now;
   std::optional<PollingAdvice> caller_advice;
+  std::optional<Duration> call_duration;  // By default, that of its wait.
 };
 
 TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
@@ -40,6 +41,18 @@ TEST_F(PollingPolicyTest, LowEventRateNeverPolls) {
 TEST_F(PollingPolicyTest, TimeoutsSuspendPollingUntilWaitsAreShort) {
   EXPECT_LT(MeasurePollingShare({50us, 50us, 50us, 1200us}), 0.03);
   EXPECT_GT(MeasurePollingShare({50us, 200us}), 0.95);
+}
+
+TEST_F(PollingPolicyTest, CallsThatWaitForRotatingDisksNeverPoll) {
+  call_duration = 4ms;
+  EXPECT_EQ(MeasurePollingShare({100us, 700us}), 0);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kNone);
+}
+
+TEST_F(PollingPolicyTest, ShortCallsPollOnlyIfTheyLimitTheRate) {
+  call_duration = 50us;
+  EXPECT_EQ(MeasurePollingShare({500us}), 0);
+  EXPECT_GT(MeasurePollingShare({120us}), 0.95);
 }
 
 TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {

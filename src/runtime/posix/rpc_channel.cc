@@ -45,7 +45,7 @@ class RpcChannel::CallState final : public Timer, public Pooled {
   }
   ~CallState() override {
     if (is_armed()) channel_.clock_.Disarm(*this);
-    channel_.polling_policy_.EndOutgoingCall();
+    channel_.polling_policy_.EndOutgoingCall(channel_.clock_.GetTime() - start_time_);
   }
 
   MessageDecoder decoder() const { return decoder_; }
