@@ -33,6 +33,8 @@ class Scenario:
     cache_size: str | None = "4G"
     is_offloaded: bool = False
     uses_fio: bool = False
+    # For the clients and between all processes, as in every cluster of several hosts.
+    uses_tls: bool = False
     runs_on_ceph: bool = True
 
 
@@ -49,6 +51,7 @@ FINAL_VERIFICATION = Load(0, 4, MIB, True)
 SCENARIOS = {
     "cached": Scenario(ALL_LOADS),
     "uncached": Scenario(ALL_LOADS, cache_size="64M", runs_on_ceph=False),
+    "tls": Scenario(ALL_LOADS, cache_size="64M", uses_tls=True, runs_on_ceph=False),
     "offloaded": Scenario(RANDOM_LOADS, cache_size="64M", is_offloaded=True, runs_on_ceph=False),
     # Exceeds the logs and the caches, so every byte is reclaimed and every read reaches a disk.
     "stream": Scenario(SEQUENTIAL_LOADS, data_size=5 * GIB),

@@ -73,7 +73,19 @@ def create_scenario_cluster(cluster: Cluster, scenario: Scenario) -> None:
         disks_per_node=2 if scenario.is_offloaded else 1,
         disk_profile="passthrough",
         policy="offload" if scenario.is_offloaded else "always-on",
+        tls=scenario.uses_tls,
     )
+
+
+def grant_tls_targets(cluster: Cluster, volume_names: Collection[str]) -> list[str]:
+    """Return the URIs through which a new client certificate opens the volumes."""
+    certificates = cluster.create_client_certificates("benchmark")
+    for name in volume_names:
+        cluster.run("volume", "grant", name, certificates.name)
+    return [
+        f"nbds://127.0.0.1:{cluster.base_port}/{name}?tls-certificates={certificates}"
+        for name in volume_names
+    ]
 
 
 @contextmanager
@@ -82,6 +94,8 @@ def start_spindown(binary: Path, scenario: Scenario) -> Iterator[RunningSystem]:
         create_scenario_cluster(cluster, scenario)
         names = list_volume_names(scenario)
         targets = [cluster.create_volume(name, scenario.data_size // len(names)) for name in names]
+        if scenario.uses_tls:
+            targets = grant_tls_targets(cluster, names)
         sleeping_names = names if scenario.is_offloaded else []
         for name in sleeping_names:
             cluster.run("volume", "sleep", name)

@@ -47,17 +47,6 @@ SendQueue::IoVectors SendQueue::GetPrefix() const {
   return vectors;
 }
 
-std::span<char> SendQueue::CopyPrefix(std::span<char> destination) const {
-  Payload prefix;
-  for (const Segment& segment : segments_) {
-    if (prefix.size() == destination.size()) break;
-    prefix.Append(segment.Slice(0, std::min(segment.length, destination.size() - prefix.size())));
-  }
-  destination = destination.first(prefix.size());
-  prefix.CopyTo(destination);
-  return destination;
-}
-
 void SendQueue::Consume(uint64_t length) {
   size_ -= length;
   while (length > 0 && length >= segments_.front().length) {

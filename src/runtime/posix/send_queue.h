@@ -4,7 +4,6 @@
 #include <sys/uio.h>
 
 #include <deque>
-#include <span>
 #include <string_view>
 
 #include "base/payload.h"
@@ -21,8 +20,6 @@ class SendQueue {
 
   // Describes a prefix of the queue. The result is valid until the next Consume.
   IoVectors GetPrefix() const;
-  // Copies as much of the queue as fits, and returns the filled part of `destination`.
-  std::span<char> CopyPrefix(std::span<char> destination) const;
   // Removes the first `length` bytes. Requires length <= size().
   void Consume(uint64_t length);
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/types.h>
 #include <algorithm>
 #include <array>
+
 #include <cerrno>
+#include <system_error>
 
 #include "base/result.h"
 
@@ -15,6 +18,13 @@ inline ErrorCode ClassifySocketError(int error_number) {
                                               ENFILE,    ENOBUFS,      ENOMEM};
   const bool is_timeout = std::ranges::count(kInconclusiveErrors, error_number) > 0;
   return is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable;
+}
+
+// Converts the return value of a non-blocking transfer. The result is 0 if it would block.
+inline Result<size_t> CheckTransfer(ssize_t size) {
+  if (size >= 0) return size;
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return MakeError(ClassifySocketError(errno), "{}", std::generic_category().message(errno));
 }
 
 }  // namespace spindown

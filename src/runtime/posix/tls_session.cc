@@ -4,13 +4,28 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <array>
 #include <system_error>
 
 #include "base/check.h"
+#include "base/result_macros.h"
+#include "base/units.h"
 #include "runtime/posix/socket_error.h"
 
 namespace spindown {
 namespace {
+
+constexpr size_t kMaxRecordSize = 16 * kKiB;
+constexpr size_t kMaxRecordOverhead = 32;
+// Of the plaintext of one system call.
+constexpr size_t kMaxTransferSize = 15 * kMaxRecordSize;
+
+// Returns the most ciphertext that one system call transfers for `plaintext_size` bytes.
+size_t GetTransferSize(size_t plaintext_size) {
+  const size_t size = std::min(plaintext_size, kMaxTransferSize);
+  return size + (DivideRoundingUp(size, kMaxRecordSize) * kMaxRecordOverhead);
+}
 
 // The common name is the name of a client, and must never pass for a host name.
 constexpr unsigned kHostFlags = X509_CHECK_FLAG_NEVER_CHECK_SUBJECT;
@@ -31,7 +46,8 @@ std::string TakeOpenSslError() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, int socket)
-    : ssl_(SSL_new(context.GetCurrentHandle()), SSL_free) {
+    : socket_(std::make_unique<BufferedTlsSocket>(socket)),
+      ssl_(SSL_new(context.GetCurrentHandle()), SSL_free) {
   SPINDOWN_CHECK(ssl_ != nullptr && SSL_set_fd(ssl_.get(), socket) == 1);
 }
 
@@ -66,9 +82,12 @@ Result<TlsSession::HandshakeState> TlsSession::ContinueHandshake() {
       return HandshakeState::kNeedsInput;
     case SSL_ERROR_WANT_WRITE:
       return HandshakeState::kNeedsOutput;
-    case SSL_ERROR_NONE:
-      if (const Result<> verified = VerifyServerName(); !verified) return ForwardError(verified);
+    case SSL_ERROR_NONE: {
+      SPINDOWN_RETURN_IF_ERROR(VerifyServerName());
+      BIO* const bio = socket_->CreateBio();
+      SSL_set_bio(ssl_.get(), bio, bio);
       return HandshakeState::kComplete;
+    }
     default:
       std::string reason = TakeOpenSslError();
       const auto verification = SSL_get_verify_result(ssl_.get());
@@ -105,12 +124,13 @@ std::string TlsSession::GetPeerName() const {
 
 Result<size_t> TlsSession::TryRead(std::span<char> destination) {
   ERR_clear_error();
+  socket_->EnableReceive(GetTransferSize(std::max(destination.size(), kMaxRecordSize)));
   size_t total_size = 0;
   while (read_status_ && total_size < destination.size()) {
     const std::span<char> remainder = destination.subspan(total_size);
     size_t size = 0;
     if (SSL_read_ex(ssl_.get(), remainder.data(), remainder.size(), &size) != 1) {
-      read_status_ = CheckLastTransfer();
+      read_status_ = CheckLastRead();
       break;
     }
     total_size += size;
@@ -119,15 +139,60 @@ Result<size_t> TlsSession::TryRead(std::span<char> destination) {
   return total_size;
 }
 
-Result<size_t> TlsSession::TryWrite(std::span<const char> bytes) {
-  ERR_clear_error();
+Result<size_t> TlsSession::TryWrite(std::span<const iovec> vectors) {
+  if (unsent_records_.empty()) SPINDOWN_RETURN_IF_ERROR(WriteRecords(vectors));
+  SPINDOWN_RETURN_IF_ERROR(socket_->TrySend());
   size_t size = 0;
-  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &size) == 1) return size;
-  if (const Result<> status = CheckLastTransfer(); !status) return ForwardError(status);
-  return 0;
+  auto record = unsent_records_.begin();
+  for (; record != unsent_records_.end() && record->end_position <= socket_->sent_size();
+       ++record) {
+    size += record->plaintext_size;
+  }
+  unsent_records_.erase(unsent_records_.begin(), record);
+  return size;
 }
 
-Result<> TlsSession::CheckLastTransfer() const {
+Result<> TlsSession::WriteRecords(std::span<const iovec> vectors) {
+  ERR_clear_error();
+  size_t remaining_size = 0;
+  for (const iovec& vector : vectors) remaining_size += vector.iov_len;
+  remaining_size = std::min(remaining_size, kMaxTransferSize);
+  socket_->ReserveOutput(GetTransferSize(remaining_size));
+
+  // Short pieces share a record. A whole record is encrypted without this copy.
+  std::array<char, kMaxRecordSize> record;
+  size_t record_size = 0;
+  for (const iovec& vector : vectors) {
+    std::span bytes(static_cast<const char*>(vector.iov_base),
+                    std::min(vector.iov_len, remaining_size));
+    remaining_size -= bytes.size();
+    while (!bytes.empty()) {
+      const auto piece = bytes.first(std::min(bytes.size(), kMaxRecordSize - record_size));
+      bytes = bytes.subspan(piece.size());
+      if (piece.size() == kMaxRecordSize) {
+        SPINDOWN_RETURN_IF_ERROR(WriteRecord(piece));
+        continue;
+      }
+      std::ranges::copy(piece, record.begin() + record_size);
+      record_size = (record_size + piece.size()) % kMaxRecordSize;
+      if (record_size == 0) SPINDOWN_RETURN_IF_ERROR(WriteRecord(record));
+    }
+  }
+  return WriteRecord(std::span(record).first(record_size));
+}
+
+Result<> TlsSession::WriteRecord(std::span<const char> plaintext) {
+  // The peer may have negotiated shorter records.
+  for (size_t size = 0; !plaintext.empty(); plaintext = plaintext.subspan(size)) {
+    if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
+      return MakeError(ErrorCode::kUnavailable, "{}", TakeOpenSslError());
+    }
+    unsent_records_.push_back({socket_->GetWrittenSize(), size});
+  }
+  return {};
+}
+
+Result<> TlsSession::CheckLastRead() const {
   const int error = SSL_get_error(ssl_.get(), 0);
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return {};
   const ErrorCode code =
@@ -136,7 +201,7 @@ Result<> TlsSession::CheckLastTransfer() const {
 }
 
 bool TlsSession::HasBufferedInput() const {
-  return !read_status_ || SSL_has_pending(ssl_.get()) == 1;
+  return !read_status_ || socket_->has_input() || SSL_has_pending(ssl_.get()) == 1;
 }
 
 void TlsSession::SendCloseNotify() {

@@ -1,9 +1,13 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
+#include "runtime/posix/buffered_tls_socket.h"
 #include "runtime/posix/tls_context.h"
 
 namespace spindown {
@@ -14,8 +18,6 @@ std::string TakeOpenSslError();
 // One end of a TLS connection over a non-blocking socket, which it does not own.
 class TlsSession {
  public:
-  static constexpr size_t kMaxRecordSize = 16384;
-
   enum class HandshakeState { kComplete, kNeedsInput, kNeedsOutput };
 
   static TlsSession CreateServer(const TlsContext& context, int socket,
@@ -26,24 +28,35 @@ class TlsSession {
   Result<HandshakeState> ContinueHandshake();
   std::string GetPeerName() const;
 
-  // Both return 0 if the socket would block. After that, the next write must start with the same
-  // bytes.
+  // Both require a complete handshake, and return 0 if the socket would block. A write returns the
+  // size of the records that the socket has taken. The next one must start with the bytes after
+  // those, which may already be encrypted.
   Result<size_t> TryRead(std::span<char> destination);
-  Result<size_t> TryWrite(std::span<const char> bytes);
+  Result<size_t> TryWrite(std::span<const iovec> vectors);
   // True if TryRead may progress although the socket is not readable.
   bool HasBufferedInput() const;
   void SendCloseNotify();
 
  private:
+  struct UnsentRecord {
+    uint64_t end_position = 0;  // In the ciphertext.
+    size_t plaintext_size = 0;
+  };
+
   TlsSession(const TlsContext& context, int socket);
 
+  // Encrypts a prefix of `vectors` into the output buffer.
+  Result<> WriteRecords(std::span<const iovec> vectors);
+  Result<> WriteRecord(std::span<const char> plaintext);
   Result<> VerifyServerName() const;
-  // Succeeds if the failed read or write would merely have blocked.
-  Result<> CheckLastTransfer() const;
+  // Succeeds if the failed read would merely have blocked.
+  Result<> CheckLastRead() const;
 
+  std::unique_ptr<BufferedTlsSocket> socket_;  // Used after the handshake.
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::string server_host_;  // Empty in a server.
   Result<> read_status_;
+  std::vector<UnsentRecord> unsent_records_;
 };
 
 }  // namespace spindown
