@@ -22,6 +22,9 @@ constexpr uint32_t kSharedDepth = 3;
 constexpr uint32_t kDepthBesidePriority = 2;
 constexpr Duration kSharingTime = 30s;
 
+// Appends lie next to each other, so up to this size they cost the reads one positioning together.
+constexpr uint64_t kMaxSmallAppendSize = 512 * kKiB;
+
 // A client read can wait for one background command of this size, or for two contiguous ones.
 constexpr uint64_t kBackgroundCommandSize = 128 * kKiB;
 // Consecutive background commands of one volume are usually close to each other.
@@ -53,6 +56,10 @@ constexpr Duration kAppendActivityTime = 1s;
 constexpr uint32_t kStallIntervalCount = 8;
 
 bool IsForeground(IoPriority priority) { return priority <= IoPriority::kLogAppend; }
+
+bool IsAppend(const IoOperation& operation) {
+  return operation.kind() == Kind::kWrite && operation.context().priority == IoPriority::kLogAppend;
+}
 
 bool IsClientRead(const IoOperation& operation) {
   return operation.kind() == Kind::kRead && operation.context().priority == IoPriority::kClientRead;
@@ -175,12 +182,34 @@ bool IoScheduler::TrySubmitAny(TimePoint now) {
 
 bool IoScheduler::TrySubmitForeground(IoPriority priority, TimePoint now) {
   FairQueue& queue = queues_[std::to_underlying(priority)];
+  if (queue.empty()) return false;
+  const std::optional<Duration> append_age = GetSmallAppendAge(now);
+  // The drive would serve further reads first, as long as one of them is nearer than the log.
+  if (priority == IoPriority::kClientRead && append_age > max_overtaken_time_ / 2 &&
+      now - wait_start_times_[std::to_underlying(priority)] < 2 * max_overtaken_time_) {
+    return false;
+  }
   for (size_t index = 0; index < queue.GetVolumeCount(); ++index) {
-    if (!IsWithinShare(queue.GetFirst(index).context(), now)) continue;
+    const IoOperation& operation = queue.GetFirst(index);
+    if (!(append_age && IsAppend(operation)) && !IsWithinShare(operation.context(), now)) continue;
     SubmitCommand(queue, index, kMaxCommandSize, now);
     return true;
   }
   return false;
+}
+
+std::optional<Duration> IoScheduler::GetSmallAppendAge(TimePoint now) const {
+  if (append_size_ == 0 || append_size_ >= kMaxSmallAppendSize || !has_seeks_) return std::nullopt;
+  // Small appends without a gap would keep the head on the log.
+  const auto oldest = std::ranges::find_if(commands_, [](const Command& command) {
+    return IsClientRead(*command.operation) || IsAppend(*command.operation);
+  });
+  if (!IsAppend(*oldest->operation) && now - oldest->submit_time > 2 * max_overtaken_time_) {
+    return std::nullopt;
+  }
+  return now - std::ranges::find_if(oldest, commands_.end(), [](const Command& command) {
+                 return IsAppend(*command.operation);
+               })->submit_time;
 }
 
 // A drive serves the nearest command first, so a volume with many commands, or with sequential
@@ -306,6 +335,7 @@ void IoScheduler::SubmitCommand(FairQueue& queue, size_t volume_index, uint64_t 
   ++statistics_.access_counts[std::to_underlying(context.priority)];
   if (IsForeground(context.priority)) {
     ++foreground_count_;
+    if (IsAppend(operation)) append_size_ += command.range.length;
     RecordClientUse(operation, now);
     if (IsClientRead(operation) && background_deficit_ < kSaturationDeficit + queue_depth_ &&
         (!queues_[std::to_underlying(IoPriority::kUrgentReclaim)].empty() ||
@@ -334,6 +364,7 @@ void IoScheduler::HandleCompletion(DeviceCommand& completed) {
     const IoPriority priority = operation.context().priority;
     if (IsForeground(priority)) {
       --foreground_count_;
+      if (IsAppend(operation)) append_size_ -= command->range.length;
       RecordClientUse(operation, now);
     } else {
       --background_count_;

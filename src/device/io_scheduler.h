@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -71,6 +72,9 @@ class IoScheduler final : private CommandObserver, private Timer {
   bool TrySubmitBackground(IoPriority priority, TimePoint now);
   bool TrySubmitReclaimShare(TimePoint now);
   bool TrySubmitBurst(IoPriority priority, TimePoint now);
+  // Returns the age of the oldest outstanding append, if the outstanding appends are small enough
+  // to be exempt from the shares, and no client read has waited long.
+  std::optional<Duration> GetSmallAppendAge(TimePoint now) const;
   bool IsWithinShare(const IoContext& own, TimePoint now) const;
   bool IsStarved(IoPriority priority, TimePoint now) const;
   // Drops the operation instead if its result is no longer needed.
@@ -93,6 +97,7 @@ class IoScheduler final : private CommandObserver, private Timer {
   uint32_t foreground_count_ = 0;
   uint32_t background_count_ = 0;
   uint64_t background_size_ = 0;
+  uint64_t append_size_ = 0;
 
   // How many more commands the client reads have got than the background work that waited for them.
   uint32_t background_deficit_ = 0;

@@ -78,9 +78,12 @@ class IoSchedulerTest : public testing::Test {
     StartScatteredRead(1, {volume, IoPriority::kClientRead});
     device_.CompleteCommand(CountCommands() - 1);
   }
-  void RunAppend() {
-    scheduler_.WriteDurably({{kLogRange.offset, Payload::FromZeros(4096)}},
+  void StartAppend(uint64_t size = 4096) {
+    scheduler_.WriteDurably({{kLogRange.offset, Payload::FromZeros(size)}},
                             {.priority = IoPriority::kLogAppend});
+  }
+  void RunAppend() {
+    StartAppend();
     device_.CompleteCommand(CountCommands() - 1);
   }
   size_t CountCommands() const { return device_.ListRanges().size(); }
@@ -179,6 +182,34 @@ TEST_F(IoSchedulerTest, VolumeStopsOvertakingAWaitingCommandOfAnother) {
   StartScatteredRead(100, kClientRead);
   world_.RunFor(20ms);
   for (int count = 0; count < 3; ++count) device_.CompleteCommand(1);
+  EXPECT_EQ(CountCommands(1), 1);
+}
+
+TEST_F(IoSchedulerTest, OnlySmallAppendsAreExemptFromTheirShare) {
+  StartScatteredRead(1, kClientRead);
+  StartAppend();
+  StartAppend(kMiB);
+  EXPECT_EQ(CountCommands(), 3);
+  StartAppend();
+  EXPECT_EQ(CountCommands(), 3);
+}
+
+TEST_F(IoSchedulerTest, SmallAppendsStopOvertakingAWaitingRead) {
+  StartScatteredRead(1, kClientRead);
+  world_.RunFor(40ms);
+  StartAppend();
+  StartAppend();
+  EXPECT_EQ(CountCommands(), 2);
+}
+
+TEST_F(IoSchedulerTest, WaitingAppendsDelayReadsButDoNotStarveThem) {
+  StartAppend();
+  StartAppend();
+  world_.RunFor(10ms);
+  StartScatteredRead(1, kClientRead);
+  EXPECT_EQ(CountCommands(1), 0);
+  world_.RunFor(40ms);
+  device_.CompleteCommand();
   EXPECT_EQ(CountCommands(1), 1);
 }
 

@@ -186,6 +186,24 @@ TEST_P(GroupPipelineTest, GroupThatOpensASegmentIsAloneInFlight) {
   EXPECT_THAT(ListVerifiedIndexes(1), testing::IsSupersetOf(MakeIndexes(0, 7)));
 }
 
+TEST_P(GroupPipelineTest, SegmentIsReservedWholeOnlyAfterOneThatFilledFast) {
+  UseLog(4 * kGiB, 256 * kKiB);
+  uint64_t index = 0;
+  const auto get_next_reservation_size = [&] {
+    const SegmentAllocator& segments = logger().index().segments();
+    for (const SegmentSequence sequence = segments.last_sequence();
+         segments.last_sequence() == sequence; ++index) {
+      AppendRange(1, index, index + 1);
+    }
+    return logger().head().reserved_end -
+           GetGeometry().GetSegmentRange(segments.open_segment()->index).offset;
+  };
+  EXPECT_EQ(get_next_reservation_size(), 8 * kMiB);
+  EXPECT_EQ(get_next_reservation_size(), GetGeometry().segment_size());
+  world_.RunFor(1min);
+  EXPECT_EQ(get_next_reservation_size(), 8 * kMiB);
+}
+
 TEST_P(GroupPipelineTest, DeviceWithoutRotationHasOneGroupInFlight) {
   config_.disk.profile = "passthrough";
   RestartLogger();

@@ -11,6 +11,8 @@ namespace {
 // The reserved part of the open segment grows by this factor, because each step costs a table.
 constexpr uint64_t kReservationFactor = 4;
 constexpr uint64_t kInitialReservationSize = 2 * kMaxGroupSize;
+// After a segment that has filled within this time, the next one is reserved whole.
+constexpr Duration kMaxFastFillTime = 1min;
 constexpr uint32_t kMinReservedSegmentCount = 2;
 constexpr uint32_t kRecoveryReserveDivisor = 64;
 constexpr uint32_t kRelocationReserveDivisor = 16;
@@ -171,7 +173,10 @@ void LogWriter::SwitchSegment() {
   // A nonzero nonce differs from unwritten sectors.
   index_.segments().OpenSegment(runtime_.random() | 1U);
   head_.offset = geometry_.GetSegmentRange(index_.segments().open_segment()->index).offset;
-  head_.reserved_end = head_.offset + kInitialReservationSize;
+  const TimePoint now = runtime_.model_clock.GetTime();
+  const bool has_filled_fast = now - kMaxFastFillTime < std::exchange(switch_time_, now);
+  head_.reserved_end = head_.offset + std::max(kInitialReservationSize,
+                                               has_filled_fast ? geometry_.segment_size() : 0);
   head_.summary = {};
   head_.record_count = 0;
   group_pieces_ = EncodeTable();

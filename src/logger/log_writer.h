@@ -78,6 +78,7 @@ class LogWriter {
   LogIndex& index_;
   Runtime& runtime_;
   LogHead head_;
+  TimePoint switch_time_ = TimePoint::min();  // Of the last segment switch, in model time.
   uint64_t sealed_count_ = 0;
   uint32_t uncommitted_group_count_ = 0;
   uint64_t freed_count_in_table_ = 0;
