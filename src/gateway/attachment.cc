@@ -1,5 +1,7 @@
 #include "gateway/attachment.h"
 
+#include <algorithm>
+
 namespace spindown {
 namespace {
 
@@ -26,7 +28,9 @@ void Attachment::FailWaiters(const Error& error) {
 }
 
 Task<Result<>> Attachment::SendWrite(ByteRange range, Payload data, TimePoint issue_time) {
-  const Semaphore::Permit permit = co_await write_slots_.AcquireInOrder(issue_time);
+  const uint64_t cost =
+      std::clamp(data.size(), kWriteWindowSize / kMaxWindowWriteCount, kWriteWindowSize);
+  const Semaphore::Permit permit = co_await Semaphore::Awaiter(write_window_, cost, issue_time);
   const uint64_t write_id = AllocateWriteId();
   WriteVolumeRequest request{.connection_number = attach_request_.connection_number,
                              .write_id = write_id,

@@ -28,6 +28,9 @@ class Attachment {
   Task<Result<>> SendWrite(ByteRange range, Payload data, TimePoint issue_time);
 
  private:
+  static constexpr uint64_t kWriteWindowSize = 32 * kMiB;
+  static constexpr uint64_t kMaxWindowWriteCount = 4096;
+
   Task<> SendAttachRequest();
   uint64_t AllocateWriteId();
   void ResolveWriteId(uint64_t write_id);
@@ -37,7 +40,10 @@ class Attachment {
   std::optional<Result<AttachVolumeRequest::Response>> attach_result_;
   WaitQueue attach_completed_;
   // Further writes wait here, because a manager that paces the volume would only get their retries.
-  Semaphore write_slots_{4096};
+  // Each retry carries its data again. With more unresolved data than a link sends between two
+  // retries, the retries would displace all other traffic of the manager, and no write could
+  // commit.
+  Semaphore write_window_{kWriteWindowSize};
   uint64_t resolved_below_ = 0;
   std::deque<bool> is_resolved_;  // For each write ID from `resolved_below_` on.
   TaskScope attach_call_;

@@ -349,5 +349,16 @@ TEST_F(VolumeClientTest, DroppedWriteEndsBeforeItsConflict) {
   EXPECT_FALSE(sent_write.is_ready());
 }
 
+TEST_F(VolumeClientTest, UnresolvedWritesHoldABoundedAmountOfData) {
+  write_delay = 2s;
+  std::vector<Future<Result<>>> writes;
+  for (uint64_t offset = 0; offset < kVolumeSize; offset += kMiB) {
+    writes.push_back(connection->Write(offset, MakeData('a', kMiB)));
+  }
+  world.RunFor(1s);
+  EXPECT_EQ(received_writes.size(), 32);
+  for (auto& write : writes) EXPECT_TRUE(Await(std::move(write)));
+}
+
 }  // namespace
 }  // namespace spindown
