@@ -57,6 +57,7 @@ struct VolumeStates {
     EnergyCause cause = EnergyCause::kReads;  // While it is awake.
     bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
     bool should_reclaim_eagerly = false;
+    bool has_sustained_writes = false;
     StallDecision stall_decision = StallDecision::kNone;
     std::optional<TimePoint> last_overload_time;
 

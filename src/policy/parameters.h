@@ -175,6 +175,11 @@ struct PolicyParameters {
     size_t servers_per_catch_up = 8;
     double urgent_backlog_fraction = 0.6;
     Duration caught_up_age = 30s;
+    // A volume has sustained writes once its backlog would reach its bound within this time. They
+    // end when the backlog, and what they would add to it in that time, are below these fractions.
+    Duration backlog_horizon = 3h;
+    double reclaimed_backlog_fraction = 0.05;
+    double min_sustained_growth = 0.5;
   } reclaim;
 
   struct Logs {

@@ -25,6 +25,28 @@ TEST_F(PowerPolicyTest, UnreadVolumeStartsAwakeAndSleepsWithinThirtyMinutes) {
   EXPECT_EQ(GetDisk(GetHome(volume, 0)).state, DiskState::kStandby);
 }
 
+TEST_F(PowerPolicyTest, SustainedWriterKeepsEveryHomeSpinningUntilItsBacklogIsReclaimed) {
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(kTiB);
+  VolumeReport& report = cluster_.volumes.at(volume).report;
+  const auto write_for = [&](Duration duration, uint64_t bytes_per_second) {
+    for (; duration > 0s; duration -= kStep) {
+      report.counters.written_bytes += bytes_per_second * (kStep / 1s);
+      RunFor(kStep);
+    }
+  };
+  write_for(1h, 5 * kMiB);
+  EXPECT_EQ(GetState(volume), kSleeping);
+  write_for(1min, 80 * kMiB);
+  EXPECT_EQ(GetState(volume), kActive);
+  report.backlog_fraction = 0.3;
+  RunFor(1h);
+  for (const size_t gear : {0, 1}) EXPECT_TRUE(IsSpinning(GetDisk(GetHome(volume, gear)).state));
+  report.backlog_fraction = 0;
+  RunFor(1min);
+  EXPECT_EQ(GetState(volume), kSleeping);
+}
+
 TEST_F(PowerPolicyTest, ClassDeterminesWhichServersStayPowered) {
   config_.policy.shed_reserve_percent = 0;
   StartCluster(12, 1);

@@ -81,11 +81,29 @@ Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
   return is_reclaiming ? Decision{kActive, "reclaiming before it sleeps", kReclaim, true} : sleep;
 }
 
+// True from when the backlog would reach its bound within `backlog_horizon` without reclaim, until
+// it is reclaimed. Under a cap, reads have the first claim to the powered servers.
+bool HasSustainedWrites(const ClusterModel& model, const VolumeModel& volume) {
+  if (model.cap) return false;
+  const ManagerConfig& bounds = model.config.manager;
+  const double fraction = volume.observation->report.backlog_fraction;
+  const double fraction_per_second =
+      std::max(volume.write_rate.per_second() / bounds.max_map_entry_count,
+               volume.written_byte_rate.per_second() / bounds.max_offloaded_size);
+  const double growth = fraction_per_second * ToSeconds(kParameters.reclaim.backlog_horizon);
+  if (!model.GetState(volume).has_sustained_writes) return growth > 0 && fraction + growth >= 1;
+  return fraction >= kParameters.reclaim.reclaimed_backlog_fraction ||
+         growth >= kParameters.reclaim.min_sustained_growth;
+}
+
 // Returns nullopt for an idle volume, for which the stall budget decides.
 std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeModel& volume) {
   const ReadHistory& history = volume.history;
   if (volume.age < kParameters.volumes.initial_active_time && !history.is_restored()) {
     return Decision{kActive, "new volume", kNewVolumes};
+  }
+  if (HasSustainedWrites(model, volume)) {
+    return Decision{kActive, "its sustained writes need every home", kReclaim};
   }
   if (volume.volume_class() == VolumeClass::kLatency) {
     return Decision{kReduced, "class latency", kSettings};
@@ -211,6 +229,7 @@ VolumeStates PlanVolumeStates(const ClusterModel& model) {
     VolumeStates::Volume& state = states.volumes[id] = GetPreviousState(model, volume);
     std::optional<Decision> decision = DecideByCommand(model, volume);
     state.is_commanded = decision.has_value();
+    state.has_sustained_writes = HasSustainedWrites(model, volume);
     if (!decision) decision = DecideByPolicy(model, volume);
     if (!decision) {
       idle_volumes.push_back(&volume);
