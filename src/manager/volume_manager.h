@@ -173,9 +173,9 @@ class VolumeManager {
   StateCommitter committer_{volume_, runs_, streams_, metrics_};
   AppendQueue append_queue_{volume_, streams_, pressure_, committer_};
   StreamReconciler stream_reconciler_{volume_, streams_, committer_, append_queue_};
-  WritePath write_path_{volume_,  runs_,    pressure_,  cache_,
-                        metrics_, limiter_, committer_, append_queue_};
   ReadBarrier barrier_{volume_, committer_, append_queue_};
+  WritePath write_path_{volume_,  runs_,      pressure_,     cache_,  metrics_,
+                        limiter_, committer_, append_queue_, barrier_};
   ReadPath read_path_{copies_, cache_, metrics_, limiter_, barrier_};
   // Null until the volume has an internal run. It outlives the tasks that write homes.
   std::unique_ptr<VolumeSnapshots> snapshots_;

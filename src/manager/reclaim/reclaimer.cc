@@ -23,11 +23,14 @@ constexpr Duration kMaxEagerBatchAge = 10s;
 constexpr int kMinEagerPassCount = 8;
 constexpr Duration kLargeBacklogBatchAge = 30s;
 // While space is needed, a pass covers this share of a home's pending data, or the smaller of the
-// two minimums.
+// two minimums. A larger pass seeks less, and paced writes do not wait for its end.
 constexpr double kPartialPassShare = 1.0 / 32;
+constexpr double kPacedPassShare = 1.0 / 8;
+// A disk loses a rotation after each batch, so a batch holds what its run receives in this time.
+constexpr Duration kBatchedWriteTime = 500ms;  // Model time.
 constexpr uint64_t kMinPassEntryCount = 2048;
 constexpr uint64_t kMinPassSize = 64 * kMiB;
-constexpr uint64_t kMinPassesPerLog = 16;
+constexpr uint64_t kMinPassesPerBound = 16;
 // A pass frees space only at its end, and only once the other runs have had theirs. On an
 // overloaded disk it shrinks so that the passes of all runs take kMaxSweepTime. In model time.
 constexpr Duration kMaxSweepTime = 2min;
@@ -83,6 +86,7 @@ Task<> Reclaimer::RunLoop() {
     UpdateBottleneckDisk();
     AdvanceLazyVersion();
     const bool needs_polling = StartDueWorkers() || has_large_backlog;
+    pressure_.reclaim_meter().SetActive(CountWorkers() > 0, volume_.clock().GetTime());
     const bool has_backlog = runs_.backlog().entry_count > 0;
     co_await volume_.clock().SleepFor(kMinCheckInterval);
     co_await (needs_polling ? requests.WaitFor(kEagerBatchAge)
@@ -256,14 +260,19 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
   // The pass of a replacement reads a whole unit for an entry, and cannot be interrupted.
   if (!pressure_.IsSpaceNeeded() && !home.replacement) return runs_.committed_version();
-  const uint64_t min_size =
-      pressure_.IsSpaceNeeded()
-          ? std::min(kMinPassSize, volume_.host().cluster.min_log_capacity() / kMinPassesPerLog)
-          : UINT64_MAX;
+  const uint64_t size_bound =
+      std::min(volume_.host().cluster.min_log_capacity(), volume_.config().max_offloaded_size);
+  const uint64_t min_size = pressure_.IsSpaceNeeded()
+                                ? std::min(kMinPassSize, size_bound / kMinPassesPerBound)
+                                : UINT64_MAX;
   const auto limit = max_pass_entry_counts_.find(home.disk);
+  const bool must_be_short = home.replacement || pressure_.AreWritesDelayed();
+  const uint64_t max_count = limit == max_pass_entry_counts_.end() ? UINT64_MAX : limit->second;
   const Version version =
-      run.FindOldestPart(home, kPartialPassShare, kMinPassEntryCount, min_size,
-                         limit == max_pass_entry_counts_.end() ? UINT64_MAX : limit->second);
+      must_be_short
+          ? run.FindOldestPart(home, kPartialPassShare, kMinPassEntryCount, min_size, max_count)
+          : run.FindOldestPart(home, kPacedPassShare, kMinPassEntryCount, min_size,
+                               volume_.config().max_map_entry_count * kPacedPassShare);
   if (version == run.last_version()) return runs_.committed_version();
   volume_.RecordProbe("manager.partial_pass");
   return version;
@@ -354,7 +363,8 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
             .watermark = writer.GetHome().watermark,
             .new_watermark = SelectPassVersion(run, writer.GetHome()),
             .skipped_prefixes = TakeWrittenPrefixes(writer.GetHome()),
-            .deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome()))};
+            .deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome())),
+            .is_sized_for_pacing = pressure_.IsSpaceNeeded()};
   run.BeginPass(writer.GetHome(), pass.new_watermark, start_time);
   if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
   Result<> written;
@@ -364,6 +374,8 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
       return true;
     });
     written = co_await WriteReplacementPass(copies_, run, writer, pass.new_watermark);
+    MeasureBatch(run, writer.GetHome(),
+                 pressure_.GetCost(pass.written_entry_count, writer.GetHome().pass_size));
   } else {
     written = co_await WritePass(run, writer, pass);
   }
@@ -415,16 +427,32 @@ bool Reclaimer::Pass::CoversEntry(const Redirect& entry) const {
          });
 }
 
+BatchLimits Reclaimer::SelectBatchLimits(const Home& home) const {
+  const Duration age = volume_.model_clock().GetTime() - home.pending_since;
+  const double share = ToSeconds(kBatchedWriteTime) / ToSeconds(std::max(age, kEagerBatchAge));
+  const uint64_t recent_size = pressure_.IsSpaceNeeded()
+                                   ? home.pending_size
+                                   : static_cast<uint64_t>(share * home.pending_size);
+  BatchLimits limits = SelectReclaimBatch(volume_.host().GetTuning(*home.status),
+                                          append_queue_.queued_size(), CountWorkers(), recent_size);
+  limits.data_size = volume_.host().FitBatchInMemory(limits.data_size);
+  return limits;
+}
+
+void Reclaimer::MeasureBatch(const Run& run, const Home& home, double cost) {
+  if (home.watermark > run.min_watermark()) return;
+  const auto count = std::ranges::count(run.homes(), home.watermark, &Home::watermark);
+  pressure_.reclaim_meter().AddCost(cost / static_cast<double>(count), volume_.clock().GetTime());
+}
+
 Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pass) {
   // The disk must not list an incomplete home with a watermark.
   const Version durable_watermark = writer.GetHome().is_readable ? pass.new_watermark : Version{};
   ByteRange& remaining = pass.remaining_range;
   const auto collect_batch = [&] {
     if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
-    BatchLimits limits = SelectReclaimBatch(volume_.host().GetTuning(*writer.GetHome().status),
-                                            append_queue_.queued_size(), CountWorkers());
-    limits.data_size = volume_.host().FitBatchInMemory(limits.data_size);
-    HomeBatch batch(limits);
+    HomeBatch batch(SelectBatchLimits(writer.GetHome()));
+    const uint64_t previous_count = pass.written_entry_count;
     run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
       if (!pass.CoversEntry(entry)) return true;
       ++pass.written_entry_count;
@@ -433,12 +461,15 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pa
       return !batch.IsFull();
     });
     volume_.host().reclaim_rate.ChargeBytes(batch.data_size());
+    MeasureBatch(run, writer.GetHome(),
+                 pressure_.GetCost(pass.written_entry_count - previous_count, batch.data_size()));
     return batch;
   };
   HomeBatch batch = collect_batch();
   for (; batch.IsFull(); batch = collect_batch()) {
     if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
-    if (volume_.model_clock().GetTime() >= pass.deadline && pressure_.AreWritesDelayed()) {
+    if (volume_.model_clock().GetTime() >= pass.deadline &&
+        (pass.is_sized_for_pacing ? pressure_.AreWritesDelayed() : pressure_.IsSpaceNeeded())) {
       pass.is_interrupted = true;
       co_return co_await writer.WriteLastBatch(HomeBatch(), Version{});
     }

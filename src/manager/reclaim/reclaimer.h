@@ -55,8 +55,10 @@ class Reclaimer {
     Version watermark;
     Version new_watermark;
     std::vector<WrittenPrefix> skipped_prefixes;
-    // From this model time, the pass is interrupted if writes are delayed.
+    // From this model time, the pass is interrupted if writes are delayed, or if they are paced and
+    // the pass was sized before that.
     TimePoint deadline = TimePoint::max();
+    bool is_sized_for_pacing = false;
     uint64_t written_entry_count = 0;
     bool is_interrupted = false;
 
@@ -90,6 +92,9 @@ class Reclaimer {
   Duration GetMaxPassTime(const Home& home) const;
   void AdjustPassSize(const Home& home, uint64_t entry_count, Duration duration);
   std::vector<WrittenPrefix> TakeWrittenPrefixes(const Home& home);
+  BatchLimits SelectBatchLimits(const Home& home) const;
+  // Adds `cost` to the ReclaimMeter if no other home of `run` is further behind than `home`.
+  void MeasureBatch(const Run& run, const Home& home, double cost);
   void CommitProgress(const DiskStatus& disk);
   Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Pass& pass);
 

@@ -39,14 +39,19 @@ IoTuning SelectIoTuning(const Config& config, uint64_t break_even_size) {
       .background_batch = {.data_size = LimitBatchSize(kMiB, manager),
                            .range_count = std::clamp(size / kSectorSize, kMinBatchRangeCount,
                                                      kMaxBatchRangeCount)},
-      .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, manager)};
+      .max_reclaim_batch_size = LimitBatchSize(8 * kMiB, manager),
+      .has_seeks = size >= kShortRequestSize};
 }
 
 BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size,
-                               uint32_t worker_count) {
+                               uint32_t worker_count, uint64_t recent_size) {
   BatchLimits limits = tuning.background_batch;
   const uint64_t size = std::bit_floor(std::min(uncommitted_size, tuning.max_reclaim_batch_size));
   limits.data_size = std::max(limits.data_size, 2 * size / std::max(worker_count, 2U));
+  if (tuning.has_seeks) {
+    limits.data_size = std::max(
+        limits.data_size, std::bit_floor(std::min(recent_size, tuning.max_reclaim_batch_size)));
+  }
   return limits;
 }
 

@@ -25,6 +25,7 @@ struct IoTuning {
   uint32_t read_balancing_step = 1;
   BatchLimits background_batch;
   uint64_t max_reclaim_batch_size = 0;  // See SelectReclaimBatch.
+  bool has_seeks = false;
 };
 
 // See AccessCosts::GetBreakEvenSize. Only its highest bit matters.
@@ -33,8 +34,8 @@ IoTuning SelectIoTuning(const Config& config, uint64_t break_even_size);
 // Returns the limits for a volume with `uncommitted_size` bytes of writes in progress. Batches grow
 // with these up to `max_reclaim_batch_size`, so that reclaim keeps up on a saturated device. If
 // `worker_count` exceeds two, the workers share the size of two batches, so that appends keep
-// theirs.
+// theirs. On a rotating disk they also grow with `recent_size`, the data that has arrived lately.
 BatchLimits SelectReclaimBatch(const IoTuning& tuning, uint64_t uncommitted_size,
-                               uint32_t worker_count);
+                               uint32_t worker_count, uint64_t recent_size = 0);
 
 }  // namespace spindown::manager

@@ -43,5 +43,14 @@ TEST(IoTuningTest, ReclaimBatchesDoNotGrowUnderARateLimit) {
   EXPECT_EQ(SelectBatchSize(config, kGiB), SelectBatchSize(config, 0));
 }
 
+TEST(IoTuningTest, ReclaimBatchesGrowWithRecentDataOnlyOnRotatingDisks) {
+  const auto get_size = [](uint64_t break_even_size, uint64_t recent_size) {
+    return SelectReclaimBatch(SelectIoTuning({}, break_even_size), 0, 1, recent_size).data_size;
+  };
+  EXPECT_EQ(get_size(900 * kKiB, kMiB), kMiB);
+  EXPECT_EQ(get_size(900 * kKiB, kGiB), 8 * kMiB);
+  EXPECT_EQ(get_size(0, kGiB), kMiB);
+}
+
 }  // namespace
 }  // namespace spindown::manager

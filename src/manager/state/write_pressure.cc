@@ -1,6 +1,7 @@
 #include "manager/state/write_pressure.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace spindown::manager {
 namespace {
@@ -13,6 +14,12 @@ constexpr uint64_t kMaxExemptSize = kMiB;
 constexpr double kLogShare = 0.4;
 // Pacing starts at this share fraction, and reaches level 1 at kThrottleThreshold.
 constexpr double kPacingThreshold = 0.65;
+constexpr double kPacingRange = kThrottleThreshold - kPacingThreshold;
+constexpr double kTargetPacingLevel = 0.5;
+constexpr double kMaxPacingLevel = 0.99;  // Writes get a tenth of the rate of reclaim.
+// No writer is slowed down while it would need longer than this to reach kTargetPacingLevel.
+constexpr Duration kPacingHorizon = 10min;
+constexpr Duration kMaxPacingDelay = 1s;
 constexpr double kNearRecordBoundThreshold = 0.7;
 
 }  // namespace
@@ -69,17 +76,39 @@ double WritePressure::GetAdmissionFraction() const {
   return GetBacklogFraction(std::min(count, kMaxExemptCount), std::min(size, kMaxExemptSize));
 }
 
-double WritePressure::GetShareFraction() const {
-  const double share_size =
+double WritePressure::GetShareSize() const {
+  const double size =
       kLogShare * static_cast<double>(volume_.host().cluster.total_log_capacity()) / 2;
+  return std::clamp<double>(size, 1, volume_.config().max_offloaded_size);
+}
+
+double WritePressure::GetShareFraction() const {
   return std::max(GetBacklogFraction(),
-                  static_cast<double>(runs_.backlog().data_size) / std::max(share_size, 1.0));
+                  static_cast<double>(runs_.backlog().data_size) / GetShareSize());
+}
+
+double WritePressure::GetCost(uint64_t entry_count, uint64_t data_size) const {
+  return (static_cast<double>(entry_count) / volume_.config().max_map_entry_count) +
+         (static_cast<double>(data_size) / GetShareSize());
+}
+
+// The factor corrects any error of the measured rate, such as that from overwrites. It is flat
+// around the target level, because the level drops at the end of each sweep.
+Duration WritePressure::GetPacingDelay(uint64_t data_size) const {
+  const double level = std::min(GetPacingLevel(), kMaxPacingLevel);
+  const std::optional<double> reclaim_rate = reclaim_meter_.GetRate();
+  if (level == 0 || !reclaim_rate) return {};
+  const double factor = std::sqrt((1 - level) / level);
+  const double headroom = std::max(0.0, kTargetPacingLevel - level) * kPacingRange;
+  const double rate = (*reclaim_rate * factor) +
+                      (headroom / ToSeconds(volume_.host().ToRealDuration(kPacingHorizon)));
+  return FromSeconds(std::min(GetCost(1, data_size) / rate, ToSeconds(kMaxPacingDelay)));
 }
 
 double WritePressure::GetPacingLevel() const {
   if (!min_share_fraction_) return 0;
   const double growth = GetShareFraction() - std::max(*min_share_fraction_, kPacingThreshold);
-  return std::max(0.0, growth / (kThrottleThreshold - kPacingThreshold));
+  return std::max(0.0, growth / kPacingRange);
 }
 
 void WritePressure::UpdatePacing(bool can_reclaim) {

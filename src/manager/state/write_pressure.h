@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "manager/state/reclaim_meter.h"
 #include "manager/state/stream_table.h"
 
 namespace spindown::manager {
@@ -39,6 +40,13 @@ class WritePressure {
   double GetPacingLevel() const;
   // Call this regularly. `can_reclaim` is false while a home that lacks data takes no reclaim.
   void UpdatePacing(bool can_reclaim);
+  // Returns what entries add to the share fraction, or up to twice that.
+  double GetCost(uint64_t entry_count, uint64_t data_size) const;
+  // It counts the GetCost of the entries that are written to the last home that lacks them.
+  ReclaimMeter& reclaim_meter() { return reclaim_meter_; }
+  // Returns the time from the admission of a write to that of the next one. It is zero at pacing
+  // level 0. At level 0.5 the writes get the measured rate of reclaim.
+  Duration GetPacingDelay(uint64_t data_size) const;
   // True if superseded records should be truncated, long before their bound needs a reclaim.
   bool HasManyRecords() const;
   // True if the untruncated records will soon slow down writes, or already do.
@@ -55,12 +63,16 @@ class WritePressure {
   }
 
  private:
+  // The logged data at which the share fraction is 1.
+  double GetShareSize() const;
+
   VolumeContext& volume_;
   const RunTable& runs_;
   const StreamTable& streams_;
   bool is_short_of_log_space_ = false;
   // The lowest share fraction since reclaim became possible.
   std::optional<double> min_share_fraction_;
+  ReclaimMeter reclaim_meter_;
 };
 
 }  // namespace spindown::manager

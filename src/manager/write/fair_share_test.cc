@@ -4,14 +4,13 @@
 namespace spindown::manager {
 namespace {
 
-TEST(WriteThrottleTest, DelayRisesWithThePacingLevelUpToABound) {
-  EXPECT_EQ(ComputeThrottleDelay({.fill_fraction = 0.89}, kMiB), 0s);
+TEST(WriteThrottleTest, DelayRisesWithTheFillAboveTheThreshold) {
+  EXPECT_EQ(ComputeThrottleDelay(0.89, kMiB), 0s);
   Duration previous{};
-  for (int percent = 10; percent <= 100; percent += 10) {
-    const Duration delay = ComputeThrottleDelay({.pacing_level = percent / 100.0}, 0);
+  for (int percent = 91; percent <= 98; ++percent) {
+    const Duration delay = ComputeThrottleDelay(percent / 100.0, 0);
     EXPECT_GT(delay, std::exchange(previous, delay));
   }
-  EXPECT_EQ(ComputeThrottleDelay({.pacing_level = 5}, 0), previous);
 }
 
 TEST(WriteThrottleTest, VolumeWithALargeBacklogStopsFirst) {

@@ -283,5 +283,41 @@ TEST_F(WritePathTest, QuiescedVolumeSealsItsStreamsAndDelaysWrites) {
   EXPECT_TRUE(world_.RunToCompletion(std::move(delayed_write)));
 }
 
+TEST_F(WritePathTest, TrimOfUnallocatedExtentsNeedsNoRecord) {
+  const ByteRange second_run{kRunSize, kRunSize};
+  StartCluster();
+  Write(kBlock, 'a');
+  const uint64_t append_count = CountAccesses(3, IoPriority::kLogAppend);
+  const WriteVolumeRequest trim = MakeWrite(second_run, 0);
+  EXPECT_TRUE(Call(trim));
+  EXPECT_EQ(CountAccesses(3, IoPriority::kLogAppend), append_count);
+
+  Write({kRunSize, 512}, 'b');
+  EXPECT_TRUE(Call(trim));
+  EXPECT_EQ(Read({kRunSize, 1024}), "b0") << "a late duplicate took effect";
+  Write(second_run, 0);
+  FailOver();
+  EXPECT_EQ(Read({kRunSize, 1024}), "00");
+}
+
+TEST_F(WritePathTest, TrimOfUnallocatedExtentsFollowsAnUncommittedWrite) {
+  StartCluster();
+  Write(kBlock, 'a');
+  auto write = Send(MakeWrite({kRunSize, 512}, 'b'));
+  Write({kRunSize, kRunSize}, 0);
+  EXPECT_TRUE(world_.RunToCompletion(std::move(write)));
+  EXPECT_EQ(Read({kRunSize, 512}), "0");
+}
+
+TEST_F(WritePathTest, DeposedManagerDoesNotAcknowledgeATrimOfUnallocatedExtents) {
+  StartCluster();
+  Write(kBlock, 'a');
+  StartManager();
+  Write({kRunSize, 512}, 'b');
+  WriteVolumeRequest trim = MakeWrite({kRunSize, kRunSize}, 0);
+  trim.epoch = 1;
+  EXPECT_FALSE(Call(trim));
+}
+
 }  // namespace
 }  // namespace spindown::manager

@@ -1,0 +1,84 @@
+"""Measures sustained writes: imports, a database and an overload."""
+
+import argparse
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from benchmarks.neighbours import Results, run_fio
+from benchmarks.systems import run_cluster
+from benchmarks.tables import format_spread, print_header, print_row
+from harness.commands import BINARY, run_program
+from harness.ports import reserve_ports
+from harness.sustained_load import GIB, MIB, Load, simulate_load
+
+
+def measure_real_imports(binary: Path, _seed: int) -> Results:
+    """Six clients overwrite 160 MiB each, which exceeds their scaled backlog bound."""
+    settings = {"manager.max_offloaded_size": "128M", "node.cache_size": "256M"}
+    with (
+        reserve_ports() as port,
+        run_cluster(port, settings, binary, nodes=10, disks_per_node=4) as cluster,
+        ThreadPoolExecutor(6) as pool,
+    ):
+        uris = [cluster.create_volume(f"volume{index}", "100G") for index in range(6)]
+        jobs = list(pool.map(partial(run_fio, rw="write", bs="1M", iodepth=16, size="160M"), uris))
+    seconds = max(job["runtime"] for job in jobs) / 1000
+    return {
+        "MiB/s": sum(job["io_bytes"] for job in jobs) / MIB / seconds,
+        "Longest write, s": max(job["clat_ns"]["max"] for job in jobs) / 1e9,
+    }
+
+
+def measure_empty_image(binary: Path, _seed: int) -> Results:
+    with reserve_ports() as port, run_cluster(port, {}, binary, nodes=6) as cluster:
+        image_path = cluster.directory / "image.raw"
+        with image_path.open("wb") as image:
+            image.truncate(256 * GIB)
+        uri = cluster.create_volume("imported", 256 * GIB)
+        start_time = time.monotonic()
+        run_program("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image_path, uri)
+        return {"Seconds": time.monotonic() - start_time}
+
+
+# A tenth of the default, so that the database reaches its bound within minutes.
+SCALED_BOUND = ("--set", "manager.max_map_entry_count=800000")
+LOADS = {
+    "import": Load(True, 120, 3600),
+    "import-overload": Load(True, 750, 3600),
+    "many-imports": Load(True, 60, 900, volume_count=16, idle_volume_count=80),
+    "database": Load(False, 300, 3600, options=SCALED_BOUND),
+    "database-overload": Load(False, 1500, 3000, options=SCALED_BOUND),
+}
+SITUATIONS: dict[str, Callable[[Path, int], Results]] = {
+    **{name: partial(simulate_load, load) for name, load in LOADS.items()},
+    "real-imports": measure_real_imports,
+    "empty-image": measure_empty_image,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--situations", nargs="+", choices=SITUATIONS, default=list(SITUATIONS))
+    parser.add_argument(
+        "--binaries", nargs="+", type=Path, default=[BINARY], help="measured alternately"
+    )
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3], help="one for each run")
+    arguments = parser.parse_args()
+    print_header(["Situation", "Measure", *(binary.name for binary in arguments.binaries)])
+    for name in arguments.situations:
+        rounds = [
+            [SITUATIONS[name](binary, seed) for binary in arguments.binaries]
+            for seed in arguments.seeds
+        ]
+        for measure in rounds[0][0]:
+            cells = [format_spread([run[measure] for run in runs]) for runs in zip(*rounds)]
+            print_row([name, measure, *cells])
+
+
+if __name__ == "__main__":
+    main()
