@@ -105,8 +105,9 @@ class SnapshotConnection final : public VolumeConnection {
 Task<Result<std::unique_ptr<VolumeConnection>>> OpenSnapshot(MetadataStore& metadata,
                                                              std::shared_ptr<VolumeSession> session,
                                                              ExportName name) {
-  const auto stored = co_await RetryLookup(
-      [&] { return GetRecord<VolumeRecord>(metadata, session->channel.volume()); });
+  const auto stored = co_await RetryLookup(session->runtime.clock, [&] {
+    return GetRecord<VolumeRecord>(metadata, session->channel.volume());
+  });
   if (!stored) co_return ForwardError(stored);
   const VolumeRecord& record = stored->record;
   const Snapshot* const snapshot = record.FindSnapshot(name.snapshot_name);

@@ -130,13 +130,9 @@ class SessionClient final : public VolumeClient {
   }
 
   Task<Result<std::shared_ptr<VolumeSession>>> ResolveSession(std::string name) {
-    Result<std::shared_ptr<VolumeSession>> session = co_await LookUpSession(name);
-    for (int count = 1;
-         count < kMaxLookupCount && !session && !HasError(session, ErrorCode::kNotFound) &&
-         !FindSession(sessions_by_name_, name);
-         ++count) {
-      session = co_await LookUpSession(name);
-    }
+    Result<std::shared_ptr<VolumeSession>> session = co_await RetryLookup(
+        runtime_.clock, [&] { return LookUpSession(name); },
+        [&] { return FindSession(sessions_by_name_, name) != nullptr; });
     if (HasError(session, ErrorCode::kNotFound)) {
       co_return MakeError(ErrorCode::kNotFound, "volume \"{}\" does not exist", name);
     }
@@ -172,9 +168,6 @@ class SessionClient final : public VolumeClient {
   }
 
   std::shared_ptr<VolumeSession> CreateSession(VolumeId volume) {
-    const auto is_expired = [](const auto& entry) { return entry.second.expired(); };
-    std::erase_if(sessions_by_id_, is_expired);
-    std::erase_if(sessions_by_name_, is_expired);
     std::shared_ptr<VolumeSession> session(
         new VolumeSession{.runtime = runtime_,
                           .write_scope = write_scope_,
@@ -185,15 +178,18 @@ class SessionClient final : public VolumeClient {
   }
 
   // Keeps the routes of idle volumes current, so that they also serve in an outage of the metadata
-  // store. Ends with the last session.
+  // store, and erases the entries of ended sessions. Ends with the last session.
   Task<> PollEpochs() {
     while (true) {
       co_await runtime_.clock.SleepFor(kEpochPollInterval);
+      const auto is_expired = [](const auto& entry) { return entry.second.expired(); };
+      std::erase_if(sessions_by_id_, is_expired);
+      std::erase_if(sessions_by_name_, is_expired);
+      if (sessions_by_id_.empty()) co_return;
       std::set<uint32_t> page_ids;
       for (const auto& [id, session] : sessions_by_id_) {
-        if (!session.expired()) page_ids.insert(id / EpochPageRecord::kVolumeCount);
+        page_ids.insert(id / EpochPageRecord::kVolumeCount);
       }
-      if (page_ids.empty()) co_return;
       std::vector<std::string> keys;
       for (const uint32_t page_id : page_ids) {
         keys.push_back(MakeKey<EpochPageRecord>(page_id));

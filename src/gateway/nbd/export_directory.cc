@@ -6,6 +6,7 @@
 #include "gateway/nbd/protocol.h"
 #include "metadata/export_name.h"
 #include "metadata/records.h"
+#include "metadata/revocation_key.h"
 #include "metadata/schema.h"
 #include "rpc/connection_messages.h"
 
@@ -20,6 +21,10 @@ std::unexpected<Error> MakeNoGrantError(VolumeId volume) {
   return MakeError(ErrorCode::kNotFound, "the client has no grant for volume {}", volume);
 }
 
+TimePoint GetNextMultiple(TimePoint time, Duration interval) {
+  return time + interval - (time.time_since_epoch() % interval);
+}
+
 bool HasGrant(const VolumeRecord& volume, const ClientIdentity& client) {
   return !client || std::ranges::binary_search(volume.allowed_clients, *client);
 }
@@ -27,7 +32,8 @@ bool HasGrant(const VolumeRecord& volume, const ClientIdentity& client) {
 }  // namespace
 
 Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdentity client) {
-  const auto volumes = co_await RetryLookup([&] { return ListRecords<VolumeRecord>(metadata_); });
+  const auto volumes =
+      co_await RetryLookup(clock_, [&] { return ListRecords<VolumeRecord>(metadata_); });
   if (!volumes) co_return ForwardError(volumes);
   std::vector<std::string> names;
   for (const Stored<VolumeRecord>& volume : *volumes) {
@@ -48,10 +54,10 @@ Task<Result<std::vector<std::string>>> ExportDirectory::ListContexts(std::string
   const ExportName parsed = ExportName::Parse(name);
   if (parsed.snapshot_name.empty()) co_return contexts;
   const auto id = co_await RetryLookup(
-      [&] { return GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed.volume_name); });
+      clock_, [&] { return GetRecordOrDefault<VolumeNameRecord>(metadata_, parsed.volume_name); });
   if (!id) co_return ForwardError(id);
   const auto volume = co_await RetryLookup(
-      [&] { return GetRecordOrDefault<VolumeRecord>(metadata_, id->record.id); });
+      clock_, [&] { return GetRecordOrDefault<VolumeRecord>(metadata_, id->record.id); });
   if (!volume) co_return ForwardError(volume);
   for (const Snapshot& snapshot : volume->record.snapshots) {
     if (snapshot.name == parsed.snapshot_name && HasGrant(volume->record, client)) {
@@ -85,18 +91,19 @@ Task<Result<std::unique_ptr<VolumeConnection>>> ExportDirectory::OpenExport(
     co_return MakeError(ErrorCode::kNotFound, R"(volume "{}" was deleted)", name);
   }
   // The opening can have waited for the manager since before a revocation.
-  const Result<> confirmed = co_await RetryLookup([&] { return CheckGrant(*granted, client); });
+  const Result<> confirmed =
+      co_await RetryLookup(clock_, [&] { return CheckGrant(*granted, client); });
   if (!confirmed) co_return ForwardError(confirmed);
   co_return connection;
 }
 
 Task<Result<VolumeId>> ExportDirectory::FindGrantedVolume(std::string name, std::string client) {
   const std::string volume_name = ExportName::Parse(name).volume_name;
-  auto stored =
-      co_await RetryLookup([&] { return GetRecord<VolumeNameRecord>(metadata_, volume_name); });
+  auto stored = co_await RetryLookup(
+      clock_, [&] { return GetRecord<VolumeNameRecord>(metadata_, volume_name); });
   if (stored) {
     const Result<> granted =
-        co_await RetryLookup([&] { return CheckGrant(stored->record.id, client); });
+        co_await RetryLookup(clock_, [&] { return CheckGrant(stored->record.id, client); });
     if (granted) co_return stored->record.id;
     stored = ForwardError(granted);
   }
@@ -121,6 +128,16 @@ Task<Result<bool>> ExportDirectory::ReadStoredGrant(VolumeId volume, ClientIdent
   co_return HasGrant(stored->record, client);
 }
 
+Task<Result<bool>> ExportDirectory::RecheckStoredGrant(VolumeId volume, std::string client,
+                                                       std::optional<Revision>& checked_revision) {
+  const Result<KeyValue> revocation = co_await metadata_.Get(MakeRevocationKey(volume));
+  if (!revocation) co_return ForwardError(revocation);
+  if (revocation->revision == checked_revision) co_return true;
+  const Result<bool> is_granted = co_await ReadStoredGrant(volume, std::move(client));
+  if (is_granted.value_or(false)) checked_revision = revocation->revision;
+  co_return is_granted;
+}
+
 Task<Result<bool>> ExportDirectory::ReadManagerGrant(VolumeId volume, std::string client) {
   const Result<VolumeGrants> grants = co_await volumes_.GetManagerGrants(volume);
   if (!grants) co_return ForwardError(grants);
@@ -132,10 +149,13 @@ Task<Result<bool>> ExportDirectory::ReadManagerGrant(VolumeId volume, std::strin
 
 Task<Result<>> ExportDirectory::FailWhenRevoked(VolumeId volume, std::string client,
                                                 GrantLease& lease) {
+  std::optional<Revision> checked_revision;
   for (bool is_confirmed = true;;) {
-    co_await clock_.SleepFor(is_confirmed ? kGrantCheckInterval : kGrantRetryInterval);
+    // All connections check at the same times, so that their reads share one request.
+    co_await clock_.SleepUntil(GetNextMultiple(
+        clock_.GetTime(), is_confirmed ? kGrantCheckInterval : kGrantRetryInterval));
     TimePoint check_time = clock_.GetTime();
-    Result<bool> is_granted = co_await ReadStoredGrant(volume, client);
+    Result<bool> is_granted = co_await RecheckStoredGrant(volume, client, checked_revision);
     if (!is_granted && !HasError(is_granted, ErrorCode::kNotFound)) {
       check_time = clock_.GetTime();
       is_granted = co_await ReadManagerGrant(volume, client);

@@ -37,8 +37,11 @@ class ExportDirectory {
  private:
   // Fails with kNotFound if the volume is deleted or `client` has no grant.
   Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
-  // Both fail with kNotFound if the volume is deleted.
+  // These three fail with kNotFound if the volume is deleted.
   Task<Result<bool>> ReadStoredGrant(VolumeId volume, ClientIdentity client);
+  // `checked_revision` is that of the revocation key before the last read that showed the grant.
+  Task<Result<bool>> RecheckStoredGrant(VolumeId volume, std::string client,
+                                        std::optional<Revision>& checked_revision);
   Task<Result<bool>> ReadManagerGrant(VolumeId volume, std::string client);
   Task<Result<VolumeId>> FindGrantedVolume(std::string name, std::string client);
 

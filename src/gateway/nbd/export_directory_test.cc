@@ -4,6 +4,7 @@
 
 #include "gateway/testing/fake_cluster.h"
 #include "metadata/records.h"
+#include "metadata/revocation_key.h"
 #include "metadata/schema.h"
 
 namespace spindown::nbd {
@@ -14,7 +15,10 @@ class FaultyStore final : public MetadataStore {
  public:
   FaultyStore(MemoryMetadataServer& server, VirtualProcess& process) : store_(server, process) {}
 
-  Task<Result<KeyValue>> Get(std::string key) override { return CountRead(store_.Get(key)); }
+  Task<Result<KeyValue>> Get(std::string key) override {
+    if (key.starts_with(VolumeRecord::kKeyPrefix)) ++volume_read_count;
+    return CountRead(store_.Get(key));
+  }
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
     return CountRead(store_.List(prefix));
   }
@@ -23,6 +27,7 @@ class FaultyStore final : public MetadataStore {
   }
 
   int read_count_before_failure = -1;
+  int volume_read_count = 0;
 
  private:
   template <typename T>
@@ -40,7 +45,8 @@ class ExportDirectoryTest : public testing::Test, public FakeCluster {
     VolumeRecord record{.id = kVolumeId, .name = kVolumeName, .allowed_clients = clients};
     record.snapshots.push_back({.name = "base"});
     const auto revision =
-        metadata.Commit({.puts = {{MakeKey<VolumeRecord>(kVolumeId), EncodeRecord(record)}}});
+        metadata.Commit({.puts = {{MakeKey<VolumeRecord>(kVolumeId), EncodeRecord(record)},
+                                  {MakeRevocationKey(kVolumeId), ""}}});
     return {revision.value(), clients};
   }
 
@@ -48,6 +54,11 @@ class ExportDirectoryTest : public testing::Test, public FakeCluster {
     co_await world.clock().SleepFor(5s);
     StoreGrants({});
     StartManager();
+  }
+
+  Task<> EndOutageAfter(Duration duration) {
+    co_await world.clock().SleepFor(duration);
+    metadata.SetFaults({});
   }
 
   Task<> WatchGrant() { std::ignore = co_await exports.FailWhenRevoked(kVolumeId, "alice", lease); }
@@ -69,6 +80,31 @@ TEST_F(ExportDirectoryTest, HandshakeSurvivesTheFailureOfAnyRead) {
     EXPECT_TRUE(world.RunToCompletion(exports.ListContexts("share@base", "alice")));
     EXPECT_TRUE(world.RunToCompletion(exports.OpenExport("share@base", "alice", "client:1")));
   }
+}
+
+TEST_F(ExportDirectoryTest, HandshakeWaitsForTheMetadataStoreButNotForever) {
+  StoreGrants({"alice"});
+  metadata.SetFaults({.is_unavailable = true});
+  EXPECT_TRUE(
+      HasError(world.RunToCompletion(exports.OpenExport(kVolumeName, "alice", "client:1"), 25s),
+               ErrorCode::kUnavailable));
+  for (const ClientIdentity& identity : {ClientIdentity("alice"), ClientIdentity()}) {
+    metadata.SetFaults({.is_unavailable = true});
+    TaskScope scope;
+    scope.Spawn(EndOutageAfter(15s));
+    EXPECT_TRUE(world.RunToCompletion(exports.OpenExport(kVolumeName, identity, "client:1")));
+  }
+}
+
+TEST_F(ExportDirectoryTest, OpenExportReadsItsVolumeAgainOnlyAfterARevocation) {
+  StoreGrants({"alice"});
+  TaskScope scope;
+  scope.Spawn(WatchGrant());
+  EXPECT_FALSE(world.RunUntil([&] { return lease.HasExpired(); }, 5min));
+  EXPECT_EQ(store.volume_read_count, 1);
+  StoreGrants({});
+  world.RunFor(11s);
+  EXPECT_TRUE(scope.empty());
 }
 
 TEST_F(ExportDirectoryTest, RevocationFailsAWaitingHandshake) {
