@@ -97,6 +97,11 @@ Task<Result<std::vector<KeyValue>>> BatchingStore::List(std::string prefix) {
   return store_.List(std::move(prefix));
 }
 
+Task<Result<std::vector<KeyValue>>> BatchingStore::ListModified(std::string prefix,
+                                                                Revision min_revision) {
+  return store_.ListModified(std::move(prefix), min_revision);
+}
+
 Task<Result<Revision>> BatchingStore::Commit(Transaction transaction) {
   if (operations_ == BatchedOperations::kOnlyReads) return store_.Commit(std::move(transaction));
   return commits_.Submit(std::move(transaction));

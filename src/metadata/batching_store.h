@@ -32,6 +32,8 @@ class BatchingStore final : public MetadataStore {
   Task<Result<KeyValue>> GetConfirmed(std::string key) override;
   Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override;
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
+  Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
+                                                   Revision min_revision) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
   bool ClearRevisionDecrease() override { return store_.ClearRevisionDecrease(); }
 

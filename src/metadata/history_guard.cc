@@ -114,7 +114,13 @@ Task<Result<KeyValue>> HistoryGuard::GetConfirmed(std::string key) {
 }
 
 Task<Result<std::vector<KeyValue>>> HistoryGuard::List(std::string prefix) {
-  Result<std::vector<KeyValue>> entries = co_await store_.List(std::move(prefix));
+  return ListModified(std::move(prefix), 0);
+}
+
+Task<Result<std::vector<KeyValue>>> HistoryGuard::ListModified(std::string prefix,
+                                                               Revision min_revision) {
+  Result<std::vector<KeyValue>> entries =
+      co_await store_.ListModified(std::move(prefix), min_revision);
   if (!entries) co_return HandleError(entries.error());
   const Result<KeyValue> verified = co_await Get(kRenewalKey);
   if (!verified) co_return ForwardError(verified);

@@ -29,6 +29,8 @@ class HistoryGuard final : public MetadataStore {
   // Accepts any number of `keys`.
   Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override;
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
+  Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
+                                                   Revision min_revision) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
   // Completes, with kPermissionDenied, once the history has ended and the store belongs to this

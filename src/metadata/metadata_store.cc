@@ -12,6 +12,15 @@ Task<Result<std::vector<KeyValue>>> MetadataStore::GetBatch(std::vector<std::str
   co_return entries;
 }
 
+Task<Result<std::vector<KeyValue>>> MetadataStore::ListModified(std::string prefix,
+                                                                Revision min_revision) {
+  Result<std::vector<KeyValue>> entries = co_await List(std::move(prefix));
+  if (entries) {
+    std::erase_if(*entries, [&](const KeyValue& entry) { return entry.revision < min_revision; });
+  }
+  co_return entries;
+}
+
 Task<Result<CommitOutcomes>> MetadataStore::CommitBatch(std::vector<Transaction> transactions) {
   CommitOutcomes outcomes;
   for (Transaction& transaction : transactions) {

@@ -61,6 +61,10 @@ class MetadataStore {
   virtual Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys);
   // Returns a snapshot of the keys that start with `prefix`, in key order.
   virtual Task<Result<std::vector<KeyValue>>> List(std::string prefix) = 0;
+  // Like List, without the keys whose revision is below `min_revision`. The client of a server does
+  // not transfer those.
+  virtual Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
+                                                           Revision min_revision);
   // Returns the revision of the modified keys, or kConflict if a comparison failed.
   virtual Task<Result<Revision>> Commit(Transaction transaction) = 0;
   // Like Commit for each of `transactions`, none of which modifies a key that another one uses. The

@@ -148,6 +148,13 @@ TYPED_TEST(MetadataConformanceTest, ListSpansPagesOfLargestTransactions) {
   }
 }
 
+TYPED_TEST(MetadataConformanceTest, ListCanOmitKeysThatWereNotModified) {
+  ASSERT_TRUE(this->CommitTransaction({.puts = {{"a", ""}, {"b", ""}, {"c", ""}}}));
+  const Revision revision = this->CommitTransaction({.puts = {{"b", "new"}}}).value();
+  EXPECT_THAT(this->backend.RunTask(this->backend.store->ListModified("", revision)).value(),
+              ElementsAre(FieldsAre("b", "new", revision)));
+}
+
 using EtcdIsolationTest = MetadataConformanceTest<EtcdBackend>;
 
 TEST_F(EtcdIsolationTest, OtherPrefixesAndClientCertificatesSeeNoKeys) {

@@ -107,6 +107,7 @@ std::string EncodeEtcdRange(const EtcdRangeRequest& request) {
   return json{{"key", Base64Escape(request.key)},
               {"range_end", Base64Escape(request.range_end)},
               {"limit", request.limit},
+              {"min_mod_revision", std::to_string(request.min_revision)},
               {"revision", std::to_string(request.revision)}}
       .dump();
 }

@@ -14,9 +14,10 @@ namespace spindown {
 
 struct EtcdRangeRequest {
   std::string key;
-  std::string range_end;  // Exclusive. Empty selects only `key`.
-  uint32_t limit = 0;     // 0 means no limit.
-  Revision revision = 0;  // 0 means the latest.
+  std::string range_end;      // Exclusive. Empty selects only `key`.
+  uint32_t limit = 0;         // 0 means no limit.
+  Revision revision = 0;      // 0 means the latest.
+  Revision min_revision = 0;  // Of the returned keys.
 };
 
 struct EtcdRangeResponse {

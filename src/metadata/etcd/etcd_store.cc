@@ -103,7 +103,15 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
-    EtcdRangeRequest request{.key = options_.key_prefix + prefix, .limit = kPageSize};
+    return ListModified(std::move(prefix), 0);
+  }
+
+  Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
+                                                   Revision min_revision) override {
+    // A filter makes etcd read the whole range for each page, so one that keeps all is omitted.
+    EtcdRangeRequest request{.key = options_.key_prefix + prefix,
+                             .limit = kPageSize,
+                             .min_revision = min_revision > 1 ? min_revision : 0};
     request.range_end = GetPrefixRangeEnd(request.key);
     std::vector<KeyValue> entries;
     while (true) {
