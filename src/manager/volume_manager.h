@@ -35,6 +35,7 @@ class VolumeManager {
   // Serves a request of rpc/volume_messages.h, once the volume is recovered.
   template <typename Request>
   void HandleRequest(Request request, Reply<typename Request::Response> reply) {
+    volume_.RecordUse();
     if (volume_.phase() == ManagerPhase::kServing) {
       ServeUnlessFenced(std::move(request), std::move(reply));
     } else {

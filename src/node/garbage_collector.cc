@@ -88,26 +88,38 @@ Task<Result<>> GarbageCollector::RunRound(const CollectedStorage& storage,
   const Revision known_revision = unlisted_.revision();
   if (const Result<> loaded = co_await unlisted_.Load(); !loaded) co_return loaded;
   if (unlisted_.revision() != known_revision) pending_volumes_.merge(unlisted_.ListVolumes());
-  for (const VolumeId id : volumes) {
-    const Result<VolumeRetention> volume = co_await ReadRetention(id);
-    if (HasError(volume, ErrorCode::kCorrupt) || HasError(volume, ErrorCode::kUnsupportedVersion)) {
-      spdlog::warn("keeping all data of volume {}: {}", id, volume.error().message);
-      continue;
-    }
-    if (!volume) co_return ForwardError(volume);
-    if (volume->is_deleted()) {
-      runtime_.probes.RecordHit("node.deleted_volume_collected");
-      // Without the fence, a paused manager would read the dropped homes as zeros.
-      storage.log_fence.RaiseEpoch(id, std::numeric_limits<Epoch>::max());
-      storage.home_fence.RaiseEpoch(id, std::numeric_limits<Epoch>::max());
-    }
-    for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
-      CollectStreams(*storage.loggers[index], index, *volume);
-      CollectHomes(storage, index, *volume);
-    }
-  }
+  // The reads of concurrent tasks share their requests.
+  Result<> collected;
+  TaskScope collections;
+  for (const VolumeId id : volumes) collections.Spawn(CollectVolume(storage, id, collected));
+  co_await collections.Join();
+  if (!collected) co_return collected;
   const bool is_scan_complete = pending_volumes_.empty() && !should_check_all_;
   co_return co_await unlisted_.Store(is_scan_complete ? scanned_generation_ : 0, unsearched_disks_);
+}
+
+// Sets `failure` if the metadata store is unavailable.
+Task<> GarbageCollector::CollectVolume(const CollectedStorage& storage, VolumeId id,
+                                       Result<>& failure) {
+  const Result<VolumeRetention> volume = co_await ReadRetention(id);
+  if (HasError(volume, ErrorCode::kCorrupt) || HasError(volume, ErrorCode::kUnsupportedVersion)) {
+    spdlog::warn("keeping all data of volume {}: {}", id, volume.error().message);
+    co_return;
+  }
+  if (!volume) {
+    failure = ForwardError(volume);
+    co_return;
+  }
+  if (volume->is_deleted()) {
+    runtime_.probes.RecordHit("node.deleted_volume_collected");
+    // Without the fence, a paused manager would read the dropped homes as zeros.
+    storage.log_fence.RaiseEpoch(id, std::numeric_limits<Epoch>::max());
+    storage.home_fence.RaiseEpoch(id, std::numeric_limits<Epoch>::max());
+  }
+  for (uint32_t index = 0; index < storage.loggers.size(); ++index) {
+    CollectStreams(*storage.loggers[index], index, *volume);
+    CollectHomes(storage, index, *volume);
+  }
 }
 
 Task<Result<VolumeRetention>> GarbageCollector::ReadRetention(VolumeId volume) {

@@ -48,6 +48,7 @@ class GarbageCollector {
  private:
   Task<> ScanDisksAfterRestore(CollectedStorage storage);
   Task<Result<>> RunRound(const CollectedStorage& storage, std::set<VolumeId> volumes);
+  Task<> CollectVolume(const CollectedStorage& storage, VolumeId id, Result<>& failure);
   Task<Result<VolumeRetention>> ReadRetention(VolumeId volume);
   void CollectHomes(const CollectedStorage& storage, uint32_t disk_index,
                     const VolumeRetention& volume);

@@ -96,6 +96,7 @@ Task<Result<Payload>> BackgroundIo::ReadOnce(const std::vector<VersionedRange>& 
 }
 
 double BackgroundIo::GetLogFillFraction() const {
+  volume_.RecordUse();
   const StreamAppender* const appender = append_queue_.SelectStream(volume_.clock().GetTime());
   return appender == nullptr || volume_.directive().should_quiesce ? INFINITY
                                                                    : appender->fill_fraction();

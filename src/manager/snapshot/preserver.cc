@@ -312,7 +312,7 @@ bool Preserver::IsAllocated(UnitVersion unit) const {
 
 void Preserver::StartDueSweeps() {
   const TimePoint now = volume_.clock().GetTime();
-  if (now < next_start_time_ ||
+  if (now < next_start_time_ || store_.table().pending_count() == 0 ||
       GetLogSize(store_.table().pending_count()) <= GetReservedSize() / 2) {
     return;
   }

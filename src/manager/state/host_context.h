@@ -9,6 +9,7 @@
 #include "manager/manager_host.h"
 #include "manager/state/cluster_view.h"
 #include "manager/state/io_tuning.h"
+#include "manager/state/node_record_cache.h"
 #include "manager/state/rate_limiter.h"
 #include "runtime/semaphore.h"
 
@@ -37,6 +38,7 @@ struct HostContext : ManagerHostOptions {
   }
 
   ClusterView cluster;
+  NodeRecordCache node_records{metadata};
   IoTuning tuning;  // For the cache, which holds the blocks of all disks.
   BlockCache cache;
   CacheBudget memory;

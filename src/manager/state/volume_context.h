@@ -46,6 +46,16 @@ class VolumeContext {
   // at most `max_length` bytes long.
   Result<> ValidateRange(ByteRange range, uint64_t max_length) const;
 
+  // An unused volume has no open stream; see StreamReconciler. Each request is a use, and so is
+  // background work that needs a log.
+  bool is_unused() const { return is_unused_; }
+  TimePoint last_use_time() const { return last_use_time_; }  // Model time.
+  void MarkUnused() { is_unused_ = true; }
+  void RecordUse() {
+    last_use_time_ = model_clock_.GetTime();
+    if (std::exchange(is_unused_, false)) conditions_changed_.Notify();
+  }
+
   ManagerPhase phase() const { return phase_; }
   void StartServing();
   // The host destroys the manager soon afterwards, never inline.
@@ -84,6 +94,8 @@ class VolumeContext {
   Clock& model_clock_;
   VolumeDirective directive_;
   ManagerPhase phase_ = ManagerPhase::kRecovering;
+  bool is_unused_ = false;
+  TimePoint last_use_time_ = TimePoint::min();
   VolumeRecord record_;
   Revision record_revision_ = 0;
   uint64_t size_ = 0;

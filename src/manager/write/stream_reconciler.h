@@ -14,6 +14,9 @@ namespace spindown::manager {
 // another one when that is nearly full.
 // A pair within one rack is opened only if both NodeRecords allow it, and is sealed at once when
 // the views no longer do.
+//
+// Where it would open a stream for a volume without a connection, a logged record or a recent
+// request, it seals all streams instead. That volume then costs no commit until its next request.
 class StreamReconciler {
  public:
   StreamReconciler(VolumeContext& volume, StreamTable& streams, StateCommitter& committer,
@@ -30,6 +33,8 @@ class StreamReconciler {
     bool is_confirmed = false;
   };
 
+  bool HasWork() const;
+  Task<bool> IsUnused();
   bool ShouldSealAll() const;
   // True if `pair` meets the rack constraint and has no open stream.
   bool CanOpen(const LogPair& pair) const;
@@ -43,6 +48,7 @@ class StreamReconciler {
   // Considers only the logs whose last known fill fraction is below `fill_limit`.
   std::optional<LogPair> SelectFallbackPair(double fill_limit);
   Task<> OpenStreams(std::vector<LogPair> pairs);
+  void EraseCachedMembers(const LogPair& pair);
   Task<> ConfirmMembers(LogPair pair, Opening& opening);
 
   VolumeContext& volume_;
