@@ -178,8 +178,9 @@ struct DiskUse {
   bool is_read_preferred = false;
   bool is_needed_for_homes = false;
   bool is_needed_for_log_reads = false;
-  bool has_steady_volume = false;  // It serves a volume that is likely to stay awake.
-  bool is_copying = false;         // It is the source or target of a repair or migration.
+  bool has_steady_volume = false;       // It serves a volume that is likely to stay awake.
+  bool is_copying = false;              // It is the source or target of a repair or migration.
+  bool takes_sustained_writes = false;  // It has pending data of such a volume.
   bool has_sleep_command = false;
   bool has_latency_home = false;
   bool should_reclaim_eagerly = false;

@@ -153,6 +153,9 @@ struct PolicyParameters {
     // Under `adaptive`, the share of the permanently powered nodes that form the core.
     double core_share = 0.3;
     double quiet_disk_share = 0.08;
+    // The sustained writes for each disk of the log hosts, as a share of its transfer rate. A
+    // log group needs eight disks of its hosts, and then uses a third of one pair's rate.
+    double sustained_transfer_share = 0.04;
     double overflow_start_fill = 0.6;
     // Among thousands of logs, reclaim has always just emptied one.
     double overflow_start_mean_fill = 0.65;

@@ -47,6 +47,35 @@ TEST_F(PowerPolicyTest, SustainedWriterKeepsEveryHomeSpinningUntilItsBacklogIsRe
   EXPECT_EQ(GetState(volume), kSleeping);
 }
 
+TEST_F(PowerPolicyTest, SustainedWritersLogBeyondTheCoreAndNotOnTheHomesThatTheyFill) {
+  StartCluster(24, 12);
+  for (int count = 0; count < 96; ++count) CreateVolume(900 * kGiB);
+  std::set<DiskId> filled_disks;
+  for (VolumeId id = 1; id <= 16; ++id) {
+    for (const size_t gear : {0, 1}) {
+      filled_disks.insert(GetHome(id, gear));
+      cluster_.volumes.at(id).report.home_disks.push_back(
+          {.disk = GetHome(id, gear), .pending_bytes = kGiB});
+    }
+  }
+  for (Duration time{}; time < 20min; time += kStep) {
+    for (VolumeId id = 1; id <= 16; ++id) {
+      cluster_.volumes.at(id).report.counters.written_bytes += 60 * kMiB * (kStep / 1s);
+    }
+    RunFor(kStep);
+  }
+  std::set<NodeId> log_nodes;
+  for (VolumeId id = 1; id <= 16; ++id) {
+    for (const LogPair& pair : plan_.volumes.at(id).log_pairs) {
+      for (const DiskId disk : pair) {
+        EXPECT_FALSE(filled_disks.contains(disk));
+        log_nodes.insert(disk.node);
+      }
+    }
+  }
+  EXPECT_GE(log_nodes.size(), 9);
+}
+
 TEST_F(PowerPolicyTest, ClassDeterminesWhichServersStayPowered) {
   config_.policy.shed_reserve_percent = 0;
   StartCluster(12, 1);

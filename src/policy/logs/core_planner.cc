@@ -205,6 +205,35 @@ void SelectLogHosts(const ClusterModel& model, CoreSelection& result) {
   }
 }
 
+// Adds permanently powered nodes, current hosts first, until the logs can take the sustained
+// writes.
+void AddLogHostsForSustainedWrites(const ClusterModel& model, CoreSelection& result) {
+  double byte_rate = 0;
+  for (const auto& [id, volume] : model.volumes) {
+    if (model.GetState(volume).has_sustained_writes) {
+      byte_rate += volume.written_byte_rate.per_second();
+    }
+  }
+  const double needed_disk_count = byte_rate / (kParameters.core.sustained_transfer_share *
+                                                model.disk_costs.min_transfer_bytes_per_second);
+  double disk_count = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (result.is_log_host[node.id]) disk_count += static_cast<double>(node.disks.size());
+  }
+  for (const bool was_host : {true, false}) {
+    const double max_count = needed_disk_count / (was_host ? kParameters.logs.shrink_load : 1);
+    for (const NodeModel& node : model.nodes) {
+      if (disk_count >= max_count) break;
+      if (result.is_log_host[node.id] || model.IsLogHost(node) != was_host ||
+          !model.IsPermanent(node) || !node.is_running() || !node.has_log_disk()) {
+        continue;
+      }
+      result.is_log_host[node.id] = true;
+      disk_count += static_cast<double>(node.disks.size());
+    }
+  }
+}
+
 }  // namespace
 
 CoreSelection PlanCoreNodes(const ClusterModel& model) {
@@ -212,6 +241,7 @@ CoreSelection PlanCoreNodes(const ClusterModel& model) {
   SelectCoreNodes(model, result);
   DemandSecondRack(model, result);
   SelectLogHosts(model, result);
+  AddLogHostsForSustainedWrites(model, result);
   return result;
 }
 

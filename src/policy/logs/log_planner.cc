@@ -76,7 +76,8 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
       (disk.cycle_credit < 1 && disk.report.state == DiskState::kStandby)) {
     cost += kParameters.logs.shared_disk_cost;
   }
-  if (use.is_copying || (disk.has_homes && model.config.policy.dedicates_log_disks)) {
+  if (use.is_copying || use.takes_sustained_writes ||
+      (disk.has_homes && model.config.policy.dedicates_log_disks)) {
     cost += kParameters.logs.full_log_cost / 2;
   }
   if (!model.CanHostLog(disk)) cost += 2 * kParameters.logs.full_log_cost;

@@ -153,6 +153,10 @@ DiskTable<DiskUse> PlanDiskUses(const ClusterModel& model) {
   }
   for (const auto& [id, volume] : model.volumes) {
     for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
+    if (!model.GetState(volume).has_sustained_writes) continue;
+    for (const HomeDiskReport& report : volume.observation->report.home_disks) {
+      if (report.pending_bytes > 0) uses[report.disk].takes_sustained_writes = true;
+    }
   }
   for (const auto& [id, volume] : model.volumes) {
     if (model.IsAwake(volume) || IsOverStallBudget(model, volume)) {
