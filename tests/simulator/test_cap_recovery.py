@@ -68,18 +68,7 @@ def write_office_trace(path, write_rate, read_rate, duration_seconds):
             trace.write(f"0,{kind},{offset},{length},{int(time_seconds * 1e6)}\n")
 
 
-@pytest.mark.parametrize(
-    "write_rate",
-    [
-        400,
-        pytest.param(
-            500,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="slow-recovery-after-cap"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("write_rate", [400, 500])
 def test_no_write_is_refused_ten_minutes_after_a_cap(tmp_path, write_rate):
     cap_end_seconds = 900
     write_office_trace(tmp_path / "trace.csv", write_rate, 300, 2 * cap_end_seconds)

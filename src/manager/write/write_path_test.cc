@@ -319,5 +319,25 @@ TEST_F(WritePathTest, DeposedManagerDoesNotAcknowledgeATrimOfUnallocatedExtents)
   EXPECT_FALSE(Call(trim));
 }
 
+TEST_F(WritePathTest, OldWritePassesYoungerWaitingWritesOfOtherRanges) {
+  record_.limits.requests_per_second = 10;
+  StartCluster();
+  std::vector<PendingCall<EmptyResponse>> writes;
+  writes.reserve(100);
+  for (uint64_t index = 0; index < 100; ++index) {
+    writes.push_back(Send(MakeWrite({index * 512, 512}, 'a')));
+  }
+  const auto write_with_age = [&](uint64_t offset) {
+    WriteVolumeRequest request = MakeWrite({offset, 512}, 'b');
+    request.age = 1min;
+    EXPECT_TRUE(Call(request));
+  };
+  write_with_age(kMiB);
+  EXPECT_FALSE(writes[10].is_ready());
+  write_with_age(50 * 512);
+  EXPECT_TRUE(writes[50].is_ready());
+  EXPECT_FALSE(writes[60].is_ready());
+}
+
 }  // namespace
 }  // namespace spindown::manager
