@@ -17,8 +17,3 @@ add_executable(policy_experiment EXCLUDE_FROM_ALL parameters.cc ${PROJECT_SOURCE
 target_include_directories(policy_experiment PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(policy_experiment PRIVATE spindown_cli)
 set_target_properties(policy_experiment PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-
-add_executable(policy_screen EXCLUDE_FROM_ALL parameters.cc screen.cc)
-target_include_directories(policy_screen PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(policy_screen PRIVATE spindown_policy spindown_workload)
-set_target_properties(policy_screen PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

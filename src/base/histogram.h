@@ -16,11 +16,11 @@ uint64_t GetNearestRank(double percentile, uint64_t sample_count);
 class LatencyHistogram {
  public:
   // Requires a nonnegative `latency`.
-  void Record(Duration latency) {
+  void Record(Duration latency, uint64_t count = 1) {
     const size_t index = GetBucketIndex(latency);
     if (index >= bucket_counts_.size()) bucket_counts_.resize(index + 1);
-    ++bucket_counts_[index];
-    ++count_;
+    bucket_counts_[index] += count;
+    count_ += count;
     max_ = std::max(max_, latency);
   }
   void Merge(const LatencyHistogram& other);

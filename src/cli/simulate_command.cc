@@ -17,6 +17,7 @@
 #include "cli/workload_options.h"
 #include "extent_store/extent_store.h"
 #include "metadata/failure_domain.h"
+#include "simulator/flow/flow_simulation.h"
 #include "simulator/report_format.h"
 #include "simulator/simulation.h"
 
@@ -26,6 +27,8 @@ namespace {
 struct SimulateOptions {
   WorkloadOptions workload;
   ConfigOptions config;
+  std::string model = "requests";
+  std::optional<uint32_t> flow_step_seconds;
   uint32_t node_count = 24;
   std::optional<uint32_t> rack_count;
   std::optional<uint32_t> volumes_per_server;
@@ -163,6 +166,14 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
   if (options.backup_mode == "none") scenario.backup_mode = BackupMode::kNone;
   if (options.backup_mode == "snapshot") scenario.backup_mode = BackupMode::kSnapshot;
   if (options.backup_mode == "incremental") scenario.backup_mode = BackupMode::kIncremental;
+  if (options.model == "flow") {
+    scenario.flow_step =
+        options.flow_step_seconds
+            ? *options.flow_step_seconds * 1s
+            : flow::ChooseDefaultStep(scenario.workload->description().volumes.size());
+  } else if (options.flow_step_seconds) {
+    return MakeError(ErrorCode::kInvalidArgument, "--flow-step requires --model flow");
+  }
   if (options.rack_count) {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.racks,
                               MakeEqualRackLabels(options.node_count, *options.rack_count));
@@ -203,7 +214,7 @@ Result<std::vector<SimulationResult>> SimulatePolicies(const SimulateOptions& op
 Result<> CheckPromises(std::span<const SimulationResult> results) {
   for (const SimulationResult& result : results) {
     for (const char* field : {"stale_read_count", "lost_write_count", "unsafe_power_off_count"}) {
-      if (result.report[field] == 0) continue;
+      if (result.report.value(field, 0) == 0) continue;
       return MakeError(ErrorCode::kCorrupt, "policy {} has {}={}", result.report["policy"].dump(),
                        field, result.report[field].dump());
     }
@@ -246,6 +257,18 @@ void AddSimulateCommand(Command root) {
   options.workload.AddTo(command, ListScenarioNames());
   command.AddOption("--events", options.events_path, "Rows of timestamp_us,event,argument.")
       .SetValueName("FILE");
+  command
+      .AddOption("--model", options.model,
+                 "With flow, estimate the load of the nodes from request counts, which is much "
+                 "faster and checks no data.")
+      .SetValueName("MODEL")
+      .RequireChoice({"requests", "flow"});
+  command
+      .AddOption("--flow-step", options.flow_step_seconds,
+                 "Time between two reports of the flow model; a divisor of 60. Default: 5, and up "
+                 "to 60 for many volumes.")
+      .SetValueName("SECONDS")
+      .RequireRange(5, 60);
   command.AddOption("--nodes", options.node_count, "Storage servers.").RequireRange(2, 2000);
   command
       .AddOption("--racks", options.rack_count,

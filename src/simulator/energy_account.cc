@@ -36,7 +36,7 @@ MeterSnapshot ReadClusterMeters(SimulatedCluster& cluster) {
 void EnergyAccount::UsageTotals::AddDisks(SimulatedDisks& disks) {
   for (uint32_t disk_index = 0; disk_index < disks.GetDiskCount(); ++disk_index) {
     const DiskStateTimes state_times = disks.GetStateTimes(disk_index);
-    const IoStatistics& statistics = disks.GetDisk(disk_index).GetStatistics();
+    const IoStatistics statistics = disks.GetStatistics(disk_index);
     for (size_t state = 0; state < state_seconds.size(); ++state) {
       state_seconds[state] += ToSeconds(state_times[state]);
     }

@@ -23,7 +23,9 @@ constexpr double kVolumeTargetTolerance = 0.01;
 std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
                                          const Config& config) {
   std::vector<std::string> failed_gates;
+  const bool is_estimate = report.at("model") == "flow";
   const auto require = [&](const char* field, auto compare, double limit) {
+    if (is_estimate && (!report.contains(field) || report.at(field).is_null())) return;
     if (!compare(report.at(field).get<double>(), limit)) failed_gates.emplace_back(field);
   };
   for (const char* field :

@@ -10,6 +10,7 @@
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/measurement/latency_recorder.h"
 #include "simulator/measurement/read_checker.h"
+#include "simulator/monitored_load.h"
 #include "workload/workload.h"
 
 namespace spindown {
@@ -18,7 +19,7 @@ enum class ReadOutcome : uint8_t { kCorrect, kStale, kFailed };
 
 // The clients of a simulation: gateways on their own hosts, with one connection to each attached
 // volume.
-class LoadDriver {
+class LoadDriver final : public MonitoredLoad {
  public:
   // The arguments must outlive the driver.
   LoadDriver(SimulatedCluster& cluster, ReadChecker& checker, LatencyRecorder& recorder)
@@ -46,15 +47,15 @@ class LoadDriver {
   Task<Result<>> WriteRange(uint32_t volume_index, ByteRange range);
   Task<ReadOutcome> ReadRange(uint32_t volume_index, ByteRange range);
 
-  uint64_t issued_count() const { return issued_count_; }
+  uint64_t issued_count() const override { return issued_count_; }
   uint64_t outstanding_count() const { return outstanding_count_; }
   uint64_t stale_read_count() const { return stale_read_count_; }
   // By volume index. Volumes without a failed read are absent.
   const std::map<uint32_t, uint64_t>& failed_read_counts() const { return failed_read_counts_; }
-  // Returns the statistics of the requests that completed since the previous call.
-  RequestStatistics TakeRecentStatistics() { return std::exchange(recent_statistics_, {}); }
-  // Returns the volumes on which a read started within the last `period`.
-  std::vector<VolumeId> ListRecentlyReadVolumes(Duration period) const;
+  RequestStatistics TakeRecentStatistics() override {
+    return std::exchange(recent_statistics_, {});
+  }
+  std::vector<VolumeId> ListRecentlyReadVolumes(Duration period) const override;
 
  private:
   void PrefetchCheckerState(std::span<const WorkloadRequest> upcoming_requests) const;

@@ -65,9 +65,10 @@ std::optional<LogPruner::PrunedSegment> LogPruner::ReadSummary(const SparseConte
     const GroupTrailer group = DecodeFromString<GroupTrailer>(frame->body).value();
     for (const RecordDescriptor& record : group.records) {
       end_indexes[{record.key.volume, record.key.stream}] = record.index + 1;
-      if (record.range.offset >= kSnapshotStoreOffset && record.range.length == kSectorSize) {
-        result.table_sectors.emplace_back(record.key.volume,
-                                          ToFileRange({record.data_sector * kSectorSize}).offset);
+      if (record.range.offset < kSnapshotStoreOffset || record.data_sector == 0) continue;
+      const ByteRange range = ToFileRange({record.data_sector * kSectorSize, record.range.length});
+      if (file.Read({range.offset, kSectorSize}).segments().front().buffer) {
+        result.table_records.emplace_back(record.key.volume, range);
       }
     }
     remaining.remove_prefix(frame->size);
@@ -107,17 +108,16 @@ void LogPruner::PruneSegment(SparseContents& file, ByteRange range, PrunedSegmen
 
   std::vector<bool> has_live_record(std::ranges::max(volume_ids_) + 1);
   for (const auto& [key, end_index] : segment.live_streams) has_live_record[key.volume] = true;
-  std::erase_if(segment.table_sectors,
-                [&](const auto& sector) { return !has_live_record[sector.first]; });
-  std::map<uint64_t, std::string> saved_sectors;
-  for (const auto& [volume, offset] : segment.table_sectors) {
-    const Payload data = file.Read({offset, kSectorSize});
-    if (data.segments().front().tag == 0) saved_sectors[offset] = data.ToString();
+  std::erase_if(segment.table_records,
+                [&](const auto& record) { return !has_live_record[record.first]; });
+  std::map<uint64_t, std::string> saved_records;
+  for (const auto& [volume, record_range] : segment.table_records) {
+    saved_records[record_range.offset] = file.Read(record_range).ToString();
   }
   file.RetainTags(ToFileRange(range), [&](uint64_t tag) -> bool {
     return has_live_record[volume_ids_[tag >> kTagSuffixBits]];
   });
-  for (const auto& [offset, bytes] : saved_sectors) file.Write(offset, Payload::FromBytes(bytes));
+  for (const auto& [offset, bytes] : saved_records) file.Write(offset, Payload::FromBytes(bytes));
 }
 
 }  // namespace spindown

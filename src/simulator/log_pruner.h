@@ -32,8 +32,8 @@ class LogPruner {
   using StreamEnds = std::vector<std::pair<StreamKey, uint64_t>>;
   struct PrunedSegment {
     StreamEnds live_streams;
-    // The file offsets of the sectors of snapshot tables, which hold bytes instead of tags.
-    std::vector<std::pair<VolumeId, uint64_t>> table_sectors;
+    // The file ranges of the records of snapshot tables, which hold bytes instead of tags.
+    std::vector<std::pair<VolumeId, ByteRange>> table_records;
     uint64_t pruned_size = 0;  // From the start of the segment.
   };
 

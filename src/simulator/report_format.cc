@@ -72,12 +72,12 @@ std::vector<std::string> BuildHeaderRow(std::string label,
   return row;
 }
 
-// One column for each policy. Rows that the first report lacks are omitted.
+// One column for each policy. Rows for which the first report has no number are omitted.
 Table BuildSummaryTable(std::span<const SimulationResult> results) {
   Table table = {BuildHeaderRow("Policy", results)};
   for (const SummaryRow& row : kSummaryRows) {
     const Json::json_pointer pointer(row.pointer);
-    if (!results.front().report.contains(pointer)) continue;
+    if (results.front().report.value(pointer, Json()).is_null()) continue;
     table.push_back({std::string(row.label)});
     for (const SimulationResult& result : results) {
       const Json value = result.report.value(pointer, Json());
@@ -107,7 +107,8 @@ Table BuildCauseTable(std::span<const SimulationResult> results) {
 }
 
 std::string DescribeRun(const Json& report) {
-  return fmt::format("Virtual time, {:g} hours; {} servers of {} {} disks{}; {} volumes; seed {}",
+  return fmt::format("{}, {:g} hours; {} servers of {} {} disks{}; {} volumes; seed {}",
+                     report["model"] == "flow" ? "Estimates of the flow model" : "Virtual time",
                      report["simulated_hours"].get<double>(), report["node_count"].dump(),
                      report["disks_per_node"].dump(), report["disk_profile"].get<std::string>(),
                      report["has_slot_power_control"] == true ? " with slot power-off" : "",
@@ -131,9 +132,11 @@ std::vector<std::string> ListNotes(std::span<const SimulationResult> results) {
       notes.push_back(fmt::format("{}: {}", policy, DescribeShed(shed)));
     }
     const std::vector<std::string> gates = result.report["failed_gates"];
-    notes.push_back(gates.empty()
-                        ? fmt::format("{}: every gate holds", policy)
-                        : fmt::format("{}: failed gates: {}", policy, fmt::join(gates, ", ")));
+    const bool is_estimate = result.report["model"] == "flow";
+    notes.push_back(
+        gates.empty()
+            ? fmt::format("{}: every {}gate holds", policy, is_estimate ? "estimated " : "")
+            : fmt::format("{}: failed gates: {}", policy, fmt::join(gates, ", ")));
   }
   if (const Json& report = results.front().report;
       report.contains("cap_windows") || report.contains("fault_windows")) {

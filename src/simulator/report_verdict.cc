@@ -92,14 +92,18 @@ Json BuildVerdict(const Json& report) {
   const bool has_window_gate_failed = std::erase(gates, "violated_window_count") > 0;
   std::erase(gates, "window_count");
   for (std::string& gate : gates) gate = DescribeGate(report, gate);
+  const bool is_estimate = report.at("model") == "flow";
+  const char* const passed_checks =
+      is_estimate ? "The flow model estimates disk wear and the shed reserve. It checks neither "
+                    "data nor write latency."
+                  : "Every read was right, no write was lost, and write latency and disk wear were "
+                    "within their limits.";
   return {DescribeSaving(report, "Disk saving", "disk", "The disks"),
           DescribeSaving(report, "Cluster saving", "cluster",
                          "The storage servers, without the control hosts,"),
           DescribeTarget(report, has_window_gate_failed),
           MakeItem("Other checks", gates.empty() ? "Passed" : "Failed",
-                   gates.empty() ? "Every read was right, no write was lost, and write latency and "
-                                   "disk wear were within their limits."
-                                 : fmt::to_string(fmt::join(gates, " ")),
+                   gates.empty() ? passed_checks : fmt::to_string(fmt::join(gates, " ")),
                    !gates.empty())};
 }
 

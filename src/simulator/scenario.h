@@ -64,6 +64,7 @@ struct Scenario {
   uint32_t max_queue_depth = UINT32_MAX;
   BackupMode backup_mode = BackupMode::kNone;
   double import_bytes_per_second = 0;  // See PlanImports.
+  std::optional<Duration> flow_step;   // Set to run the flow model instead of the real nodes.
 };
 
 // The workloads of workload/catalog.h, and those that add caps, faults, snapshots or imports.

@@ -6,11 +6,7 @@
 namespace spindown {
 namespace {
 
-constexpr uint64_t kRangeSize = kMiB;
 constexpr uint64_t kBlockSize = 4 * kKiB;
-constexpr uint64_t kRangesPerWorkingSetRange = 20;
-constexpr double kWorkingSetShare = 0.9;
-constexpr double kSequentialShare = 0.5;
 // Each range of the working set moves once in this period, so 10% of them move each day.
 constexpr Duration kRangeLifetime = 240h;
 constexpr uint64_t kMaxJournalSize = 64 * kMiB;
@@ -21,11 +17,11 @@ AccessPattern::AccessPattern(uint64_t volume_size, uint64_t partition_offset, ui
     : volume_size_(volume_size),
       partition_offset_(partition_offset),
       seed_(seed),
-      range_count_((volume_size - partition_offset) / kRangeSize),
+      range_count_((volume_size - partition_offset) / kAccessRangeSize),
       working_set_(DivideRoundingUp(range_count_, kRangesPerWorkingSetRange)) {
   Random random = MakeKeyedRandom({seed});
   for (uint64_t& run_end : run_ends_) {
-    run_end = DrawOffsetInRange(random, random.DrawBelow(range_count_), kRangeSize);
+    run_end = DrawOffsetInRange(random, random.DrawBelow(range_count_), kAccessRangeSize);
   }
 }
 
@@ -45,7 +41,7 @@ uint64_t AccessPattern::DrawOffset(Random& random, AccessKind kind, uint64_t len
 }
 
 ByteRange AccessPattern::DrawJournalRange(Random& random) {
-  const uint64_t journal_offset = partition_offset_ + (range_count_ / 2 * kRangeSize);
+  const uint64_t journal_offset = partition_offset_ + (range_count_ / 2 * kAccessRangeSize);
   const uint64_t journal_size = std::min(kMaxJournalSize, volume_size_ - journal_offset);
   const uint64_t length = kSectorSize * (1 + random.DrawBelow(kBlockSize / kSectorSize));
   if (journal_position_ + length > journal_size) journal_position_ = 0;
@@ -62,8 +58,8 @@ uint64_t AccessPattern::DrawWorkingSetRange(Random& random, Duration calendar_ti
 
 uint64_t AccessPattern::DrawOffsetInRange(Random& random, uint64_t range_index,
                                           uint64_t length) const {
-  const uint64_t block_index = random.DrawBelow(((kRangeSize - length) / kBlockSize) + 1);
-  return partition_offset_ + (range_index * kRangeSize) + (block_index * kBlockSize);
+  const uint64_t block_index = random.DrawBelow(((kAccessRangeSize - length) / kBlockSize) + 1);
+  return partition_offset_ + (range_index * kAccessRangeSize) + (block_index * kBlockSize);
 }
 
 }  // namespace spindown

@@ -10,6 +10,12 @@
 
 namespace spindown {
 
+// The locality of AccessKind::kRead and kWrite; see docs/workloads.md.
+inline constexpr uint64_t kAccessRangeSize = kMiB;
+inline constexpr uint64_t kRangesPerWorkingSetRange = 20;
+inline constexpr double kWorkingSetShare = 0.9;
+inline constexpr double kSequentialShare = 0.5;
+
 enum class AccessKind : uint8_t { kRead, kWrite, kSequentialRead, kSequentialWrite, kColdRead };
 
 inline constexpr size_t kAccessKindCount = 5;

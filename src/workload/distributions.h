@@ -19,6 +19,11 @@ inline Random MakeKeyedRandom(std::initializer_list<uint64_t> keys) {
 // Log-normal with mean 1.
 double DrawLogNormal(Random& random, double sigma);
 
+// Returns one of the two integers around a nonnegative `mean`, such that `mean` is the expectation.
+inline uint32_t RoundRandomly(Random& random, double mean) {
+  return mean == 0 ? 0 : static_cast<uint32_t>(mean + random.DrawFraction());
+}
+
 // Ranks in [0, rank_count) with probability proportional to (rank + 1)^-0.99. Uses the
 // rejection-inversion method of Hörmann and Derflinger, which needs no table.
 class ZipfDistribution {

@@ -11,18 +11,14 @@
 #include "workload/access_pattern.h"
 #include "workload/distributions.h"
 #include "workload/guest_schedule.h"
+#include "workload/synthetic_counter.h"
 
 namespace spindown {
 namespace {
 
 constexpr size_t kBatchSize = 4096;
-constexpr Duration kRateInterval = 1min;
-constexpr double kRateSigma = 0.5;
-constexpr uint64_t kMeanReadSize = 32 * kKiB;
-constexpr uint64_t kMeanWriteSize = 12 * kKiB;
 constexpr double kMisalignedVolumeShare = 0.08;
 constexpr uint64_t kMisalignedPartitionOffset = 63 * kSectorSize;
-constexpr double kMeanBurstLength = 20;
 constexpr Duration kBurstDuration = 5s;
 
 // Each volume has one Poisson source for each AccessKind, and a last one that starts bursts.
@@ -32,14 +28,14 @@ constexpr size_t kSourcesPerVolume = kAccessKindCount + 1;
 class SyntheticWorkload final : public Workload {
  public:
   SyntheticWorkload(SyntheticModel model, const SyntheticOptions& options)
-      : description_{.volumes = std::move(model.volumes),
+      : description_{.volumes = model.volumes,
                      .calendar_start = options.calendar_start,
                      .duration = options.duration,
                      .volumes_per_server = options.volumes_per_server},
-        get_activity_(std::move(model.get_activity)),
-        load_factor_(options.load_factor),
+        model_(std::move(model)),
+        options_(options),
         random_(MakeKeyedRandom({options.seed})),
-        guests_(std::move(model.guests), options) {
+        guests_(model_.guests, options) {
     const size_t volume_count = description_.volumes.size();
     std::vector<uint64_t> partition_offsets(volume_count);
     std::fill_n(partition_offsets.begin(), std::llround(volume_count * kMisalignedVolumeShare),
@@ -52,6 +48,10 @@ class SyntheticWorkload final : public Workload {
   }
 
   const WorkloadDescription& description() const override { return description_; }
+
+  std::unique_ptr<RequestCounter> MakeCounter() override {
+    return MakeSyntheticCounter(model_, options_);
+  }
 
   Result<std::span<const WorkloadRequest>> ReadBatch() override {
     batch_.clear();
@@ -97,8 +97,8 @@ class SyntheticWorkload final : public Workload {
     interval_end_ = std::min(interval_end_ + kRateInterval, description_.duration);
     std::vector<double> rates;
     for (uint32_t index = 0; index < patterns_.size(); ++index) {
-      const VolumeActivity activity = get_activity_(index, calendar_time);
-      const double factor = load_factor_ * DrawLogNormal(random_, kRateSigma);
+      const VolumeActivity activity = model_.get_activity(index, calendar_time);
+      const double factor = options_.load_factor * DrawLogNormal(random_, kMinuteRateSigma);
       for (const double rate :
            {activity.read_rate, activity.write_rate, activity.sequential_read_rate,
             activity.sequential_write_rate, activity.cold_read_rate}) {
@@ -143,8 +143,8 @@ class SyntheticWorkload final : public Workload {
   }
 
   WorkloadDescription description_;
-  decltype(SyntheticModel::get_activity) get_activity_;
-  double load_factor_;
+  SyntheticModel model_;
+  SyntheticOptions options_;
   Random random_;
   GuestSchedule guests_;
   RequestSizeDistribution read_sizes_{kMeanReadSize};

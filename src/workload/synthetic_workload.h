@@ -12,6 +12,12 @@
 
 namespace spindown {
 
+inline constexpr Duration kRateInterval = 1min;
+inline constexpr double kMinuteRateSigma = 0.5;
+inline constexpr uint64_t kMeanReadSize = 32 * kKiB;
+inline constexpr uint64_t kMeanWriteSize = 12 * kKiB;
+inline constexpr double kMeanBurstLength = 20;
+
 struct SyntheticOptions {
   uint32_t node_count = 0;
   uint32_t disks_per_node = 12;

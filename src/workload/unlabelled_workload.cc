@@ -12,6 +12,7 @@ class UnlabelledWorkload final : public Workload {
 
   const WorkloadDescription& description() const override { return description_; }
   Result<std::span<const WorkloadRequest>> ReadBatch() override { return workload_->ReadBatch(); }
+  std::unique_ptr<RequestCounter> MakeCounter() override { return workload_->MakeCounter(); }
 
  private:
   std::unique_ptr<Workload> workload_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "workload/request_counter.h"
 
 namespace spindown {
 
@@ -46,6 +48,8 @@ class Workload {
   virtual const WorkloadDescription& description() const = 0;
   // Returns the next requests in time order, valid until the next call. Empty at the end.
   virtual Result<std::span<const WorkloadRequest>> ReadBatch() = 0;
+  // An alternative to ReadBatch. Returns null if the locality of the requests is unknown.
+  virtual std::unique_ptr<RequestCounter> MakeCounter() { return nullptr; }
 };
 
 }  // namespace spindown

@@ -48,6 +48,32 @@ def test_bulk_day_has_many_volumes_a_snapshot_and_an_import():
     assert "import_rate_fraction" not in report["failed_gates"]
 
 
+def test_pruned_logs_keep_the_tables_of_snapshots(tmp_path):
+    # An odd count of units makes table records of several sectors. After the pruning at 30 minutes,
+    # the first home fails, and the second one must get them from the logs.
+    rows = []
+    for second in range(0, 1000, 5):
+        rows.append(f"0,R,{second * 2**20},4096,{second * 10**6}")
+        if 300 <= second < 400:
+            rows.append(f"0,W,{(second - 300) * 2**23},{499 * 2**16},{second * 10**6}")
+    trace = write_rows(tmp_path / "trace.csv", *rows, "0,W,0,512,1850000000")
+    events = write_rows(tmp_path / "events.csv", "1810000000,fail_disk,0")
+    report = run_simulation(
+        "--trace",
+        trace,
+        "--events",
+        events,
+        "--backup",
+        "snapshot",
+        "--set",
+        "disk.capacity=900G",
+        "--set",
+        "node.cache_size=1M",
+    )
+    assert report["probes"]["snapshot.unit_preserved"] > 0
+    assert "logger.checksum_mismatch" not in report["probes"]
+
+
 @pytest.mark.sanitize
 def test_seed_determines_the_output_and_extra_outputs_do_not(tmp_path):
     command = ("simulate", *SMALL_CLUSTER, *OFFICE_HOUR, "--json")

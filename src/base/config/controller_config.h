@@ -16,6 +16,7 @@ struct ControllerConfig {
   uint32_t max_concurrent_recoveries = 256;
   uint32_t handovers_per_second = 16;
   bool allows_majority_cold_start = false;
+  Duration min_plan_interval{};
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration("controller.failure_timeout_ms", failure_timeout, {100ms, 10min},
@@ -44,6 +45,9 @@ struct ControllerConfig {
                        {1, 100000}, "Volume managers that may recover at the same time.");
     visitor.VisitCount("controller.handovers_per_second", handovers_per_second, {1, 100000},
                        "Rate limit of manager moves that no failure or power-off requires.");
+    visitor.VisitDuration("controller.min_plan_interval_ms", min_plan_interval, {0s, 1min},
+                          "Least time from one plan to the next. It saves processor time, and "
+                          "delays every step of a boot, a shed or a failover.");
     visitor.VisitFlag("controller.allow_majority_cold_start", allows_majority_cold_start,
                       "Serve after a cold start although nodes of several racks are absent, if "
                       "most nodes run. If etcd was rolled back, reads can then be stale.");

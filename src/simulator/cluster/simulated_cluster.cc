@@ -92,17 +92,21 @@ SimulatedServer& SimulatedCluster::AddServer(std::optional<std::string> rack) {
   if (!rack && !options_.racks.empty()) {
     rack = options_.racks[servers_.size() % options_.racks.size()];
   }
-  SimulatedServer& server = servers_.emplace_back(SimulatedServerOptions{
-      .world = world_,
-      .metadata = metadata_,
-      .config = options_.config,
-      .id = static_cast<NodeId>(servers_.size() + 1),
-      .rack = rack.value_or(""),
-      .storage = options_.storage,
-      .bmc_state_lag = options_.bmc_state_lag,
-      .observe_process_end = [this](SimulatedServer& ending_server, ProcessEndCause cause) {
-        for (const auto& observer : process_end_observers_) observer(ending_server, cause);
-      }});
+  SimulatedServer& server = servers_.emplace_back(
+      SimulatedServerOptions{.world = world_,
+                             .metadata = metadata_,
+                             .config = options_.config,
+                             .id = static_cast<NodeId>(servers_.size() + 1),
+                             .rack = rack.value_or(""),
+                             .storage = options_.storage,
+                             .bmc_state_lag = options_.bmc_state_lag,
+                             .observe_process_end =
+                                 [this](SimulatedServer& ending_server, ProcessEndCause cause) {
+                                   for (const auto& observer : process_end_observers_) {
+                                     observer(ending_server, cause);
+                                   }
+                                 },
+                             .make_node = options_.make_node});
   servers_by_bmc_url_[server.address()] = &server;
   server.power().PowerOnImmediately();
   return server;

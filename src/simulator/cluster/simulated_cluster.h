@@ -22,6 +22,7 @@ struct SimulatedClusterOptions {
   // The rack label of each server. The list repeats for further servers.
   std::vector<std::string> racks;
   std::optional<Duration> bmc_state_lag;  // See SimulatedServerOptions.
+  NodeFactory make_node;                  // Likewise.
 };
 
 // Servers, controllers and a metadata store in one VirtualWorld, which must outlive the cluster.

@@ -11,8 +11,10 @@ namespace spindown {
 namespace {
 
 // The long simulations, which store tags, never lose their metadata and save the journal's cost.
-std::unique_ptr<Node> MakeSimulatedNode(bool holds_tags, const NodeOptions& options) {
-  return holds_tags ? MakeNode(options) : MakeJournaledNode(options);
+std::unique_ptr<Node> MakeSimulatedNode(const SimulatedServerOptions& server, SimulatedDisks& disks,
+                                        const NodeOptions& options) {
+  if (server.make_node) return server.make_node(options, disks);
+  return server.storage.holds_tags ? MakeNode(options) : MakeJournaledNode(options);
 }
 
 }  // namespace
@@ -23,7 +25,7 @@ struct SimulatedServer::Instance {
         metadata(server.options_.metadata, process),
         disks(std::make_unique<SimulatedDisks>(process.runtime(), server.options_.config, nullptr,
                                                server.power_.GetOffSlots())),
-        node(MakeSimulatedNode(server.options_.storage.holds_tags,
+        node(MakeSimulatedNode(server.options_, *disks,
                                {.runtime = process.runtime(),
                                 .metadata = metadata,
                                 .config = server.options_.config,

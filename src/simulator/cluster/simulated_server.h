@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metadata/memory/memory_metadata_store.h"
+#include "node/node.h"
 #include "runtime/virtual/virtual_process.h"
 #include "simulator/hardware/server_power_model.h"
 #include "simulator/hardware/simulated_disks.h"
@@ -26,6 +27,10 @@ enum class ProcessEndCause : uint8_t {
 // Called before a node process is destroyed. It must not start or stop a process.
 using ProcessEndObserver = std::function<void(SimulatedServer&, ProcessEndCause)>;
 
+// `disks` is `options.disks`.
+using NodeFactory =
+    std::function<std::unique_ptr<Node>(const NodeOptions& options, SimulatedDisks& disks)>;
+
 // The referenced objects must outlive the SimulatedServer.
 struct SimulatedServerOptions {
   VirtualWorld& world;
@@ -38,6 +43,7 @@ struct SimulatedServerOptions {
   // stays on when its node exits.
   std::optional<Duration> bmc_state_lag;
   ProcessEndObserver observe_process_end;
+  NodeFactory make_node;  // Empty for the real node.
 };
 
 // A storage server on virtual time: its power model, its data directory, and the real Node with its

@@ -45,6 +45,9 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   // commands must stay allocated.
   void DropQueuedWrites();
 
+  // Meters `time` as active instead of idle, for accesses that were not submitted.
+  void AddBusyTime(Duration time) { busy_time_ += time; }
+
   // Both are cumulative since the construction.
   DiskMeterReading ReadMeter() const;
   DiskStateTimes GetStateTimes() const;

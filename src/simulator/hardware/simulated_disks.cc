@@ -28,6 +28,25 @@ SimulatedDisks::SimulatedDisks(Runtime& runtime, const Config& config,
   }
 }
 
+void SimulatedDisks::AddLoad(uint32_t disk_index, IoPriority priority, Duration busy_time,
+                             uint64_t access_count) {
+  models_.at(disk_index)->AddBusyTime(busy_time);
+  IoStatistics& load = added_loads_[disk_index];
+  load.busy_times[std::to_underlying(priority)] += busy_time;
+  load.access_counts[std::to_underlying(priority)] += access_count;
+}
+
+IoStatistics SimulatedDisks::GetStatistics(uint32_t disk_index) const {
+  IoStatistics statistics = GetDisk(disk_index).GetStatistics();
+  const auto load = added_loads_.find(disk_index);
+  if (load == added_loads_.end()) return statistics;
+  for (size_t index = 0; index < statistics.busy_times.size(); ++index) {
+    statistics.busy_times[index] += load->second.busy_times[index];
+    statistics.access_counts[index] += load->second.access_counts[index];
+  }
+  return statistics;
+}
+
 std::vector<DiskMeterReading> SimulatedDisks::ReadMeters() const {
   std::vector<DiskMeterReading> readings;
   readings.reserve(GetDiskCount());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -26,8 +27,11 @@ class SimulatedDisks final : public DiskArray {
   void InjectFault(uint32_t disk_index, const DiskFault& fault) {
     fault_devices_.at(disk_index)->InjectFault(fault);
   }
-  // Both are cumulative since the construction.
+  // Accounts for accesses that the flow model estimates and does not submit.
+  void AddLoad(uint32_t disk_index, IoPriority priority, Duration busy_time, uint64_t access_count);
+  // These are cumulative since the construction.
   std::vector<DiskMeterReading> ReadMeters() const;
+  IoStatistics GetStatistics(uint32_t disk_index) const;  // Includes AddLoad.
   DiskStateTimes GetStateTimes(uint32_t disk_index) const {
     return models_.at(disk_index)->GetStateTimes();
   }
@@ -44,6 +48,7 @@ class SimulatedDisks final : public DiskArray {
 
   std::vector<FaultDevice*> fault_devices_;
   std::vector<ModelledDevice*> models_;
+  std::map<uint32_t, IoStatistics> added_loads_;  // By disk index.
 };
 
 }  // namespace spindown

@@ -36,20 +36,20 @@ Json ConvertWindowsToJson(const WindowSummary& windows) {
 }  // namespace
 
 bool RequestStatistics::RecordRequest(bool is_write, Duration latency, bool has_succeeded,
-                                      Duration target_latency) {
+                                      Duration target_latency, uint64_t count) {
   if (is_write) {
-    write_latencies.Record(latency);
-    if (!has_succeeded) ++refused_write_count;
+    write_latencies.Record(latency, count);
+    if (!has_succeeded) refused_write_count += count;
     return false;
   }
   if (!has_succeeded) {
-    ++failed_read_count;
+    failed_read_count += count;
     latency = std::max(latency, target_latency);
   }
-  read_latencies.Record(latency);
-  if (latency > 1s) ++reads_over_1s_count;
+  read_latencies.Record(latency, count);
+  if (latency > 1s) reads_over_1s_count += count;
   if (latency < target_latency) return false;
-  ++slow_read_count;
+  slow_read_count += count;
   return true;
 }
 
@@ -120,20 +120,20 @@ void LatencyRecorder::MarkDisturbance(Duration start, Duration end, Disturbance 
 }
 
 void LatencyRecorder::RecordRequest(const WorkloadRequest& request, Duration completion_time,
-                                    bool has_succeeded) {
+                                    bool has_succeeded, uint64_t count) {
   Window& window = GetWindow(request.time);
   const auto record_in = [&](RequestStatistics& requests) {
     return requests.RecordRequest(request.is_write, completion_time - request.time, has_succeeded,
-                                  target_.latency);
+                                  target_.latency, count);
   };
   const bool is_slow = record_in(window.requests);
   VolumeReads& volume = volumes_[request.volume_index];
   if (volume.is_quiet) record_in(quiet_volumes_);
   if (volume.is_latency_class) record_in(latency_volumes_);
   if (request.is_write || window.disturbance != Disturbance::kNone) return;
-  ++volume.read_count;
-  if (is_slow) ++volume.slow_read_count;
-  if (completion_time - request.time > 1s) ++volume.reads_over_1s_count;
+  volume.read_count += count;
+  if (is_slow) volume.slow_read_count += count;
+  if (completion_time - request.time > 1s) volume.reads_over_1s_count += count;
 }
 
 LatencyReport LatencyRecorder::BuildReport() const {

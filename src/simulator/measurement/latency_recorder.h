@@ -31,7 +31,8 @@ struct RequestStatistics {
   uint64_t refused_write_count = 0;
 
   // Returns true for a slow read.
-  bool RecordRequest(bool is_write, Duration latency, bool has_succeeded, Duration target_latency);
+  bool RecordRequest(bool is_write, Duration latency, bool has_succeeded, Duration target_latency,
+                     uint64_t count = 1);
   void Merge(const RequestStatistics& other);
 };
 
@@ -84,8 +85,10 @@ class LatencyRecorder {
   // Marks the windows that overlap [start, end). Call it before the first request.
   void MarkDisturbance(Duration start, Duration end, Disturbance disturbance);
   Disturbance GetDisturbance(Duration time) { return GetWindow(time).disturbance; }
-  // The request counts in the window of its scheduled time, from which its latency runs.
-  void RecordRequest(const WorkloadRequest& request, Duration completion_time, bool has_succeeded);
+  // The request counts in the window of its scheduled time, from which its latency runs. It
+  // stands for `count` equal ones.
+  void RecordRequest(const WorkloadRequest& request, Duration completion_time, bool has_succeeded,
+                     uint64_t count = 1);
 
   LatencyReport BuildReport() const;
   // Returns the statistics of the windows that overlap [start, end).

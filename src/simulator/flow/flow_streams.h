@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "metadata/schema.h"
+#include "simulator/flow/flow_context.h"
+
+namespace spindown::flow {
+
+// What the logs need from the homes of a volume.
+enum class ReclaimUrgency : uint8_t {
+  kNone,
+  kUrgent,  // Homes that allow background I/O are reclaimed at once.
+  kForced,  // So are the others, even if that takes a boot.
+};
+
+// The log streams of one volume. They follow its directive like manager::StreamReconciler, and are
+// freed like manager::Relogger. A record is live until every home has all writes up to its time.
+class FlowStreams {
+ public:
+  // `context` must outlive the streams.
+  explicit FlowStreams(FlowContext& context) : context_(&context) {}
+
+  // Opens streams on the usable `pairs`, seals the others once one of those spins, and removes the
+  // sealed ones without records. Returns true if ListRecords has changed.
+  bool Reconcile(std::span<const LogPair> pairs, Epoch epoch);
+  std::vector<StreamRecord> ListRecords() const;
+  StreamId next_stream_id() const { return next_stream_id_; }
+
+  void Append(double record_count, double size);
+  // Frees the records before `oldest_pending_time`.
+  void Truncate(TimePoint oldest_pending_time);
+  // Re-logs the records of streams that must drain or that fill their logs. Only `live_size` of all
+  // records is not overwritten. If `can_reclaim`, it relies on reclaim unless a power-off waits.
+  ReclaimUrgency Relog(FlowHost& host, double live_size, bool can_reclaim);
+  // Returns a disk that has live records, or null.
+  FlowDisk* SelectSourceLog();
+  // Calls FlowDisk::AddLiveRecords.
+  void ReportLiveRecords() const;
+  // True if no open stream is below the fill at which a manager delays writes.
+  bool AreLogsFull() const;
+
+ private:
+  // Records that were written at about the same time.
+  struct Slice {
+    TimePoint start_time;
+    TimePoint end_time;
+    double record_count = 0;
+    double size = 0;
+    std::array<double, 2> positions{};  // FlowDisk::appended_size before the first record.
+  };
+  struct Stream {
+    StreamRecord record;
+    std::array<FlowDisk*, 2> disks{};
+    size_t rank = 0;            // The index of its pair in the directive, or the count of pairs.
+    std::vector<Slice> slices;  // In the order of their positions.
+    double record_count = 0;
+    double size = 0;
+    std::array<double, 2> end_positions{};
+
+    bool is_open() const { return !record.end_index; }
+    bool NeedsEvacuation() const {
+      return !disks[0]->AllowsLogRecords() || !disks[1]->AllowsLogRecords();
+    }
+    bool DelaysPowerOff() const { return disks[0]->IsNodeDraining() || disks[1]->IsNodeDraining(); }
+    bool IsSpinning() const { return disks[0]->IsSpinning() && disks[1]->IsSpinning(); }
+    double GetFillFraction() const {
+      return std::max(disks[0]->log_fill_fraction(), disks[1]->log_fill_fraction());
+    }
+    FlowDisk* SelectMember() const {
+      return disks[disks[1]->free_seconds() > disks[0]->free_seconds() ? 1 : 0];
+    }
+  };
+
+  // Returns null without an open stream.
+  Stream* SelectTarget();
+  static void AddSlice(Stream& stream, Slice slice);
+  // Moves a prefix of the oldest slice of `source`, of at most `max_size` live bytes. Returns them.
+  double RelogSlice(Stream& source, Stream& target, double live_share, double max_size);
+  void RelogStream(Stream& stream, Stream& target, FlowHost& host, double live_size);
+
+  FlowContext* context_;
+  std::vector<Stream> streams_;
+  StreamId next_stream_id_ = 1;
+  TimePoint truncated_time_;
+};
+
+}  // namespace spindown::flow

@@ -1,0 +1,83 @@
+"""`spindown simulate --model flow`, against the request-level simulator."""
+
+import json
+
+import pytest
+
+from harness.commands import run_spindown
+
+SMALL_CLUSTER = ("--nodes", 8, "--disks-per-node", 4, "--set", "disk.capacity=16G")
+EVENING = ("--workload", "office-week", "--start-hour", 65, "--hours", 4, "--load-factor", 0.05)
+
+
+def run_simulation(*arguments):
+    return json.loads(run_spindown("simulate", *SMALL_CLUSTER, *arguments, "--json").stdout)
+
+
+@pytest.mark.parametrize("policy", ["always-on", "adaptive"])
+def test_estimates_agree_with_the_request_level(policy):
+    expected = run_simulation(*EVENING, "--policy", policy)
+    for step_seconds in (5, 30):
+        report = run_simulation(
+            *EVENING, "--policy", policy, "--model", "flow", "--flow-step", step_seconds
+        )
+        assert (report["model"], report["read_p99_ms"]) == ("flow", None)
+        assert "stale_read_count" not in report
+        assert report["unreclaimed_bytes"] == 0
+        for field in ("disk_kwh", "cluster_kwh", "read_count", "write_count"):
+            assert report[field] == pytest.approx(expected[field], rel=0.1), field
+
+
+@pytest.mark.sanitize
+def test_aged_provider_night_is_deterministic_and_takes_snapshots():
+    arguments = (
+        "--model",
+        "flow",
+        "--workload",
+        "provider-week",
+        "--volumes-per-server",
+        3,
+        "--aged",
+        "--start-hour",
+        69,
+        "--hours",
+        2,
+        "--flow-step",
+        60,
+    )
+    report = run_simulation(*arguments)
+    assert (report["backup_count"], report["backup_error_count"]) == (1, 0)
+    assert report["disk_kwh"] == pytest.approx(sum(report["disk_kwh_by_cause"].values()))
+    assert report["unreclaimed_bytes"] == 0
+    assert run_simulation(*arguments) == report
+
+
+def test_text_and_html_reports_are_labelled_as_estimates(tmp_path):
+    output = run_spindown(
+        "simulate",
+        *SMALL_CLUSTER,
+        *EVENING,
+        "--model",
+        "flow",
+        "--flow-step",
+        60,
+        "--html",
+        tmp_path / "report.html"
+    ).stdout
+    assert "Estimates of the flow model" in output
+    assert "Disk saving" in output and "Stale reads" not in output
+    assert "Estimates of the flow model" in (tmp_path / "report.html").read_text()
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (("--model", "flow", "--workload", "bulk-day"), "has no imports"),
+        (("--model", "flow", "--workload", "long-cap"), "has no caps or faults"),
+        (("--model", "flow", "--workload", "office-week", "--flow-step", 7), "divide a minute"),
+        (("--workload", "office-week", "--flow-step", 5), "requires --model flow"),
+    ],
+)
+def test_unsupported_runs_are_refused(arguments, message):
+    result = run_spindown("simulate", *SMALL_CLUSTER, *arguments, exit_code=2)
+    assert message in result.stderr
