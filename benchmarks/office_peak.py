@@ -12,11 +12,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import cycle
+from itertools import cycle, pairwise
 from threading import Timer
 
 from benchmarks.clients import PROGRAM_DIRECTORY
 from benchmarks.hosts import Host, build_parser, run_host
+from benchmarks.phases import print_request_profile
 from benchmarks.tables import print_header, print_row
 from harness.cluster import KIB, MIB, JsonObject
 from harness.commands import run_program
@@ -125,10 +126,15 @@ def print_cluster_states(host: Host, options: argparse.Namespace) -> None:
         "volume_reads_total",
         "volume_home_reads_total",
     ]
+    scrapes = []
     for minute in range(len(options.load_factors) + 1):
         sleep_until(options.load_at + 60 * minute)
         metrics = host.fetch_text("GET", "/metrics")
         print_row([minute, *(sum_metric(metrics, pattern) for pattern in patterns)])
+        scrapes.append(metrics)
+    for minute, (earlier_metrics, metrics) in enumerate(pairwise(scrapes)):
+        print(f"\nMinute {minute} to {minute + 1}")
+        print_request_profile(earlier_metrics, metrics)
 
 
 def run_control_host(host: Host, options: argparse.Namespace) -> None:

@@ -11,9 +11,8 @@ namespace spindown {
 
 void ConfigOptions::AddTo(Command command) {
   command.AddOption("--config", config_path_, "TOML file with settings.").SetValueName("FILE");
-  command.AddOption("--set", assignments_, "Override one setting; see `spindown config list`.")
-      .SetValueName("KEY=VALUE")
-      .RequireSingleValue();
+  command.AddOption("--set", assignments_, "Override settings; see `spindown config list`.")
+      .SetValueName("KEY=VALUE");
 }
 
 void ConfigOptions::AddShorthand(Command command, const std::string& name, const std::string& key,

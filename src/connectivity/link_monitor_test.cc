@@ -14,7 +14,7 @@ TEST(LinkMonitorTest, UnansweredCallDirectlyAfterAnAnsweredOneMakesItsPeerASuspe
   VirtualProcess node(world, "node:1");
   RpcServer server(node.network());
   server.RegisterCallback<WriteVolumeRequest>(
-      [](const WriteVolumeRequest& /*request*/, auto reply) { reply.Send(EmptyResponse()); });
+      [](const WriteVolumeRequest& /*request*/, auto reply) { reply.Send(WriteVolumeResponse()); });
   VirtualProcess gateway(world, "gateway:1");
   SamplingNetwork network(gateway.network());
   const PeerId peer = network.ResolvePeer("node:1");
@@ -31,7 +31,7 @@ TEST(LinkMonitorTest, PeerBehindALongSendQueueIsReportedOnlyOnceItIsSilent) {
   VirtualProcess node(world, "node:1");
   RpcServer server(node.network());
   server.RegisterCallback<WriteVolumeRequest>(
-      [](const WriteVolumeRequest& /*request*/, auto reply) { reply.Send(EmptyResponse()); });
+      [](const WriteVolumeRequest& /*request*/, auto reply) { reply.Send(WriteVolumeResponse()); });
   server.RegisterCallback<GetAllocationRequest>(
       [](const GetAllocationRequest& /*request*/, auto reply) {
         reply.Send(GetAllocationResponse());

@@ -162,6 +162,8 @@ class Leader {
   const FeatureLevelTracker& feature_level() const { return feature_level_; }
   const LinkTable& links() const { return links_; }
   const GatewayRegistry& gateways() const { return gateways_; }
+  // The samples that nodes and gateways have reported in this term.
+  const RequestProfile& profile() const { return profile_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
   const StandbyRegistry& standbys() const { return standbys_; }
@@ -210,6 +212,7 @@ class Leader {
   IsolationDetector isolation_{environment_, store_, events_, cluster_};
   LinkTable links_{environment_, store_, events_, cluster_, failure_detector_};
   RackMonitor rack_monitor_{environment_, events_, cluster_};
+  RequestProfile profile_;
   GatewayRegistry gateways_{environment_, store_};
   JournalDistributor journals_;
   FeatureLevelTracker feature_level_{store_, events_, cluster_, history_, gateways_, journals_};

@@ -50,6 +50,8 @@ class IoOperation : public Pooled,
       owner_hook;
   TimePoint target_time = TimePoint::max();  // A client read that finishes later is slow.
   TimePoint overdue_time;  // From then on, background work shares a saturated disk.
+  TimePoint start_time;
+  Duration service_time{};  // The sum over its completed commands.
 
  protected:
   IoOperation(Kind kind, IoContext context);

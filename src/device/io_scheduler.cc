@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/request_profile.h"
 #include "device/read_batch.h"
 
 namespace spindown {
@@ -65,6 +66,20 @@ bool IsClientRead(const IoOperation& operation) {
   return operation.kind() == Kind::kRead && operation.context().priority == IoPriority::kClientRead;
 }
 
+// A device that reports no service time is assumed to have no queue.
+void RecordPhases(const IoOperation& operation, TimePoint now, RequestProfile& profile) {
+  using enum RequestPhase;
+  const bool is_read = IsClientRead(operation);
+  if (!is_read && (operation.kind() != Kind::kWrite ||
+                   operation.context().priority != IoPriority::kLogAppend)) {
+    return;
+  }
+  const Duration total_time = now - operation.start_time;
+  const Duration service_time = operation.service_time > 0s ? operation.service_time : total_time;
+  profile.RecordPhase(is_read ? kReadDiskQueue : kWriteDiskQueue, total_time - service_time);
+  profile.RecordPhase(is_read ? kReadDiskService : kWriteDiskService, service_time);
+}
+
 }  // namespace
 
 IoScheduler::IoScheduler(const IoSchedulerOptions& options)
@@ -121,6 +136,7 @@ void IoScheduler::StartOperation(std::unique_ptr<IoOperation> started) {
   IoOperation& operation = *started.release();
   operations_.push_back(operation);
   const TimePoint now = clock_.GetTime();
+  operation.start_time = now;
   const TimePoint request_time = operation.context().request_time;
   operation.overdue_time =
       request_time <= now ? request_time + kOverdueAge : now + kDefaultOverdueAge;
@@ -137,6 +153,7 @@ void IoScheduler::FinishOperation(IoOperation& operation, TimePoint now) {
     ++statistics_.client_read_count;
     if (now > operation.target_time) ++statistics_.slow_client_read_count;
   }
+  RecordPhases(operation, now, options_.runtime.profile);
   operation.SetResult();
 }
 
@@ -371,6 +388,7 @@ void IoScheduler::HandleCompletion(DeviceCommand& completed) {
       background_size_ -= command->range.length;
     }
     statistics_.busy_times[std::to_underlying(priority)] += command->service_time;
+    operation.service_time += command->service_time;
     options_.health.RecordCommand(IsSlowCommand(command->service_time, command->range.length,
                                                 options_.device.GetInfo().access));
   }

@@ -233,7 +233,8 @@ class DiskExtentStore final : public ExtentStore {
     }
     if (home.is_dropped) co_return MakeDroppedError(home);
     if (!data) co_return ForwardError(data);
-    co_return is_reserved ? MakeZeroResponse(request) : DataResponse{*std::move(data)};
+    if (is_reserved) co_return MakeZeroResponse(request);
+    co_return DataResponse{.data = *std::move(data), .takes_appends = disk.device().TakesAppends()};
   }
 
   // Opens the home of a request for one `range` of at most `max_length`.

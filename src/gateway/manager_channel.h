@@ -1,9 +1,11 @@
 #pragma once
 
 #include "base/identifiers.h"
+#include "base/request_profile.h"
 #include "gateway/auto_unlink_list.h"
 #include "metadata/metadata_store.h"
 #include "rpc/rpc.h"
+#include "rpc/volume_messages.h"
 #include "runtime/runtime.h"
 
 namespace spindown {
@@ -68,6 +70,9 @@ class ManagerChannel : public AutoUnlinkHook {
       ErrorCode code = ErrorCode::kNotManager;  // If a new route has interrupted the attempt.
       if (attempt.is_ready()) {
         auto response = co_await attempt;
+        if constexpr (TimedResponse<typename Request::Response>) {
+          if (response) RecordPhases(request, GetAge(issue_time), response->handling_time);
+        }
         if (response || IsFinal(response.error().code, policy)) co_return response;
         code = response.error().code;
       }
@@ -91,6 +96,19 @@ class ManagerChannel : public AutoUnlinkHook {
   void RegisterCall(CallState& call);
   Duration GetAge(TimePoint issue_time) const {
     return runtime_.model_clock.GetTime() - issue_time;
+  }
+  // The `age` of the last attempt counts as queueing, so it includes the failed attempts.
+  template <typename Request>
+  void RecordPhases(const Request& request, Duration total_time, Duration handling_time) const {
+    using enum RequestPhase;
+    constexpr bool kIsRead = std::is_same_v<Request, ReadVolumeRequest>;
+    if constexpr (kIsRead || std::is_same_v<Request, WriteVolumeRequest>) {
+      RequestProfile& profile = runtime_.profile;
+      profile.RecordPhase(kIsRead ? kReadTotal : kWriteTotal, total_time);
+      profile.RecordPhase(kIsRead ? kReadGatewayQueue : kWriteGatewayQueue, request.age);
+      profile.RecordPhase(kIsRead ? kReadManagerHop : kWriteManagerHop,
+                          total_time - request.age - handling_time);
+    }
   }
   static bool IsFinal(ErrorCode code, const RetryPolicy& policy);
   std::unexpected<Error> MakeTimeoutError() const;

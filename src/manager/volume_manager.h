@@ -124,7 +124,7 @@ class VolumeManager {
     append_queue_.Prefetch();
     read_path_.Read(request.range, std::move(reply), request.age);
   }
-  void ServeRequest(WriteVolumeRequest&& request, Reply<EmptyResponse> reply) {
+  void ServeRequest(WriteVolumeRequest&& request, Reply<WriteVolumeResponse> reply) {
     append_queue_.Prefetch();
     write_path_.Write(std::move(request), std::move(reply));
   }

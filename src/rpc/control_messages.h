@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/request_profile.h"
 #include "base/units.h"
 #include "rpc/method.h"
 #include "rpc/term_position.h"
@@ -229,6 +230,7 @@ struct NodeReport {
   // No other journal is known to mention the node, so a restore would not require its journal.
   bool is_unknown_to_peers = false;
   MemoryReport memory;
+  RequestProfile new_samples;  // Since the previous report, which may have been lost.
 };
 
 // Fails with kNotLeader on a standby controller.
@@ -279,7 +281,8 @@ struct ProbeLeaderRequest {
   ProbeLeaderResponse inherited_emergency;
 };
 
-// From a gateway, for `status` and NBD URIs only. Fails with kNotLeader on a standby controller.
+// From a gateway, for `status`, metrics and NBD URIs. Fails with kNotLeader on a standby
+// controller.
 struct GatewayHeartbeatRequest {
   static constexpr Method kMethod = Method::kGatewayHeartbeat;
   using Response = EmptyResponse;
@@ -289,7 +292,7 @@ struct GatewayHeartbeatRequest {
   bool requires_tls = false;
   std::string name;  // Unique in the cluster, unlike `nbd_address`.
   uint32_t feature_level = 1;
-  bool operator==(const GatewayHeartbeatRequest&) const = default;
+  RequestProfile new_samples;  // Since the previous heartbeat, which may have been lost.
 };
 
 }  // namespace spindown

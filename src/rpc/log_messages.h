@@ -29,6 +29,7 @@ enum class AppendClass : uint8_t { kClient, kRelocation, kRecovery };
 
 struct AppendLogResponse {
   double fill_fraction = 0;  // Of the space that AppendClass::kClient may use.
+  Duration handling_time{};
 };
 
 // Succeeds once these records and all earlier ones of the stream are durable. Appends may be

@@ -1,7 +1,8 @@
 #pragma once
 
 // Typed calls over a Network. A request is an aggregate with `static constexpr Method kMethod` and
-// `using Response`. A message that carries volume data also defines `GetDataSize()`.
+// `using Response`. A message that carries volume data also defines `GetDataSize()`. The
+// server sets the `handling_time` of a response that has this field.
 
 #include <array>
 #include <functional>
@@ -9,6 +10,7 @@
 #include <utility>
 
 #include "rpc/method.h"
+#include "runtime/clock.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
 
@@ -71,11 +73,26 @@ PendingCall<Response> CallPeer(Network& network, PeerId peer, Request request,
                                             &TypedMessage<Response>::Decode, timeout));
 }
 
+template <typename Response>
+concept TimedResponse = requires(Response response) { response.handling_time; };
+
 // Answers one request. Destroying it without an answer fails the call with kUnavailable.
 template <typename Response>
 class Reply {
  public:
-  explicit Reply(std::unique_ptr<Responder> responder) : responder_(std::move(responder)) {}
+  explicit Reply(std::unique_ptr<Responder> responder, const Clock* clock = nullptr)
+      : responder_(std::move(responder)) {
+    if constexpr (TimedResponse<Response>) {
+      if (clock != nullptr) arrival_ = {clock, clock->GetTime()};
+    }
+  }
+
+  // The time since the request arrived, or zero if the server has no clock.
+  Duration GetHandlingTime() const
+    requires TimedResponse<Response>
+  {
+    return arrival_.clock == nullptr ? 0s : arrival_.clock->GetTime() - arrival_.time;
+  }
 
   // See Responder. Both require an unanswered request.
   bool IsCongested() const { return responder_->IsCongested(); }
@@ -83,19 +100,32 @@ class Reply {
 
   // Call at most once.
   void Send(Result<Response> response) {
+    if constexpr (TimedResponse<Response>) {
+      if (response) response->handling_time = GetHandlingTime();
+    }
     std::exchange(responder_, nullptr)
         ->Respond(TypedMessage<Response>::WrapResult(std::move(response)));
   }
 
  private:
+  struct Arrival {
+    const Clock* clock = nullptr;
+    TimePoint time;
+  };
+
   std::unique_ptr<Responder> responder_;
+  Arrival arrival_;
 };
 
 // Dispatches the requests of one process. Handlers start inline, in arrival order. The state that
 // they use must stay valid for as long as the event loop can deliver a request to this server.
 class RpcServer final : public RequestHandler {
  public:
-  explicit RpcServer(Network& network) : network_(network) { network_.SetHandler(this); }
+  // `model_clock` measures the `handling_time` of responses.
+  explicit RpcServer(Network& network, const Clock* model_clock = nullptr)
+      : network_(network), model_clock_(model_clock) {
+    network_.SetHandler(this);
+  }
   RpcServer(const RpcServer&) = delete;
   RpcServer& operator=(const RpcServer&) = delete;
   ~RpcServer() override { network_.SetHandler(nullptr); }
@@ -105,9 +135,10 @@ class RpcServer final : public RequestHandler {
   void RegisterCallback(Handler handler) {
     methods_[std::to_underlying(Request::kMethod)] = {
         &TypedMessage<Request>::Decode,
-        [handler = std::move(handler)](Message& request, std::unique_ptr<Responder> responder) {
+        [this, handler = std::move(handler)](Message& request,
+                                             std::unique_ptr<Responder> responder) {
           handler(TypedMessage<Request>::Unwrap(request),
-                  Reply<typename Request::Response>(std::move(responder)));
+                  Reply<typename Request::Response>(std::move(responder), model_clock_));
         }};
   }
 
@@ -141,6 +172,7 @@ class RpcServer final : public RequestHandler {
   }
 
   Network& network_;
+  const Clock* model_clock_;
   std::array<MethodEntry, kMethodLimit> methods_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/identifiers.h"
 #include "base/payload.h"
+#include "base/units.h"
 #include "rpc/method.h"
 
 namespace spindown {
@@ -24,6 +25,8 @@ struct ManagerHeader {
 
 struct DataResponse {
   Payload data;  // The requested pieces, concatenated.
+  Duration handling_time{};
+  bool takes_appends = false;  // The disk of this home has taken an append in the last second.
   uint64_t GetDataSize() const { return data.size(); }
 };
 

@@ -82,6 +82,7 @@ struct FenceVolumeRequest {
 
 struct ReadVolumeResponse {
   Payload data;
+  Duration handling_time{};
   uint64_t GetDataSize() const { return data.size(); }
 };
 
@@ -98,6 +99,10 @@ struct ReadVolumeRequest {
   Duration age{};  // Model time since the client issued the read. Older reads are served first.
 };
 
+struct WriteVolumeResponse {
+  Duration handling_time{};
+};
+
 // Succeeds once the write is durable on two machines. kNoSpace is final: this manager refused the
 // write before sending it to a logger. kDetached: `connection_number` is not the attached one.
 //
@@ -105,7 +110,7 @@ struct ReadVolumeRequest {
 // the result of the original, and an ID below `resolved_below` of any request gets kOutOfOrder.
 struct WriteVolumeRequest {
   static constexpr Method kMethod = Method::kWriteVolume;
-  using Response = EmptyResponse;
+  using Response = WriteVolumeResponse;
 
   VolumeId volume = 0;
   Epoch epoch = 0;

@@ -13,6 +13,8 @@
 
 namespace spindown {
 
+struct RequestProfile;
+
 // Counts executions of rare branches, so that the fault simulation can prove that it reached them.
 class Probes {
  public:
@@ -35,12 +37,13 @@ struct Runtime {
   Storage& storage;
   Random& random;
   Probes& probes;
+  RequestProfile& profile;
   std::shared_ptr<MemoryBudget> shared_memory_budget = std::make_shared<MemoryBudget>();
   MemoryBudget& memory = *shared_memory_budget;
 
   // The result shares everything else with this runtime.
   Runtime WithNetwork(Network& other) const {
-    return {clock, model_clock, other, storage, random, probes, shared_memory_budget};
+    return {clock, model_clock, other, storage, random, probes, profile, shared_memory_budget};
   }
 };
 

@@ -42,6 +42,23 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules(cluster, tmp_path):
     assert used_names <= set(re.findall(r"^spindown_\w+", metrics, re.MULTILINE))
 
 
+def test_metrics_have_the_phases_of_reads_and_writes(cluster):
+    cluster.create_volume("profiled", "64M", "--preallocate")
+    connection = cluster.connect("profiled")
+    for index in range(10):
+        connection.pread(4096, index * 2**20)
+        connection.pwrite(b"x" * 4096, index * 2**20)
+
+    def fetch_complete_metrics():
+        metrics = ApiClient(cluster).send_request("GET", "/metrics").text
+        counts = re.findall(r"^spindown_request_phase_seconds_count\S+ (\d+)$", metrics, re.M)
+        return len(counts) == 16 and min(map(int, counts)) >= 10 and metrics
+
+    metrics = wait_until(fetch_complete_metrics, "each phase has 10 samples")
+    home_counts = re.findall(r'^spindown_reads_total{source="home\w*"} (\d+)$', metrics, re.M)
+    assert sum(map(int, home_counts)) == 10
+
+
 def test_monitoring_wakes_no_disk_and_keeps_none_awake(start_cluster):
     cluster = start_cluster(policy="idle-timeout")
     cluster.create_volume("share")

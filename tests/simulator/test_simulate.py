@@ -90,6 +90,22 @@ def test_log_pruning_changes_no_result():
     assert run_simulation(*arguments) == run_simulation(*arguments, "--keep-logs")
 
 
+def test_phases_add_up_and_show_the_round_trips_of_a_slow_network():
+    slow_network = ("--set", "network.round_trip_ms=1", "network.round_trip_p99_ms=5")
+    report = run_simulation(*OFFICE_HOUR, *slow_network)
+
+    reads, writes = (report["latency_by_phase"][operation] for operation in ("read", "write"))
+    for phases in (reads, writes):
+        assert phases["manager_hop"]["p50_ms"] == pytest.approx(1, rel=0.2)
+        assert phases["manager_hop"]["p99_ms"] == pytest.approx(5, rel=0.2)
+    consecutive = ("gateway_queue", "manager_hop", "manager_queue", "storage_hop", "group_commit")
+    phase_sum = sum(writes[phase]["mean_ms"] for phase in consecutive)
+    assert phase_sum == pytest.approx(writes["total"]["mean_ms"], rel=0.05)
+    assert writes["total"]["p99_ms"] == pytest.approx(report["write_p99_ms"], rel=0.1)
+    read_count = sum(source["read_count"] for source in report["reads_by_source"].values())
+    assert read_count == pytest.approx(report["read_count"], rel=0.001)
+
+
 def test_aged_and_unlabelled_volumes_get_the_same_requests(tmp_path):
     event_log = tmp_path / "events"
     expected = run_simulation(*OFFICE_HOUR, "--event-log", event_log)

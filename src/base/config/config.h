@@ -5,6 +5,7 @@
 #include "base/config/gateway_config.h"
 #include "base/config/logger_config.h"
 #include "base/config/manager_config.h"
+#include "base/config/network_config.h"
 #include "base/config/node_config.h"
 #include "base/config/policy_config.h"
 
@@ -20,6 +21,7 @@ struct Config {
   GatewayConfig gateway;
   ControllerConfig controller;
   PolicyConfig policy;
+  NetworkConfig network;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitNumber("cluster.time_scale", time_scale, {0.01, 1000},
@@ -31,6 +33,7 @@ struct Config {
     gateway.VisitSettings(visitor);
     controller.VisitSettings(visitor);
     policy.VisitSettings(visitor);
+    network.VisitSettings(visitor);
   }
 };
 

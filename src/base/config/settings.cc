@@ -203,6 +203,13 @@ Result<> ValidateConfig(const Config& config) {
         "controller.failure_timeout_ms ({}) must be at least twice node.heartbeat_interval_ms ({})",
         config.controller.failure_timeout / 1ms, config.node.heartbeat_interval / 1ms);
   }
+  if (const NetworkConfig& network = config.network;
+      network.round_trip_p99 > 0s && network.round_trip_p99 < network.round_trip) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "network.round_trip_p99_ms ({}) must be 0 or at least network.round_trip_ms ({})",
+        network.round_trip_p99 / 1.0ms, network.round_trip / 1.0ms);
+  }
   return {};
 }
 

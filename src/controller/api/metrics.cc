@@ -31,6 +31,23 @@ class MetricSet {
     family.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
   }
 
+  void AddHistogram(std::string_view name, std::string_view help, const PhaseHistogram& histogram,
+                    Labels labels) {
+    // Each is the bound of a bucket of `histogram`.
+    static constexpr auto kBounds = std::to_array<Duration>(
+        {125us, 250us, 500us, 1ms,  2ms,  3ms,  4ms,   6ms,   8ms,    12ms,
+         16ms,  20ms,  24ms,  32ms, 48ms, 64ms, 128ms, 256ms, 1024ms, 16384ms});
+    AddSample(name, help, 0, std::move(labels));
+    prometheus::MetricFamily& family = families_[name];
+    family.type = prometheus::MetricType::Histogram;
+    prometheus::ClientMetric::Histogram& sample = family.metric.back().histogram;
+    sample.sample_count = histogram.CountSamples();
+    sample.sample_sum = static_cast<double>(histogram.sum_microseconds) / 1e6;
+    for (const Duration bound : kBounds) {
+      sample.bucket.push_back({histogram.CountSamplesBelow(bound), ToSeconds(bound)});
+    }
+  }
+
   std::string Serialize() && {
     std::vector<prometheus::MetricFamily> families;
     families.reserve(families_.size());
@@ -205,6 +222,22 @@ void AddLatencyMetrics(MetricSet& metrics, const Leader& leader) {
   }
 }
 
+void AddProfileMetrics(MetricSet& metrics, const RequestProfile& profile) {
+  for (size_t index = 0; const auto& [operation, phase] : kRequestPhaseNames) {
+    metrics.AddHistogram("request_phase_seconds", "Time of client requests in this term, by phase.",
+                         profile.GetPhase(index++),
+                         {{"operation", std::string(operation)}, {"phase", std::string(phase)}});
+  }
+  for (size_t index = 0; const std::string_view source : GetEnumNames(ReadSource{})) {
+    const ReadSourceCounts counts = profile.GetReadSource(index++);
+    const Labels labels = {{"source", std::string(source)}};
+    metrics.AddSample("reads_total", "Client reads of this term, by source.", counts.read_count,
+                      labels);
+    metrics.AddSample("slow_reads_total", "Reads over the latency target in this term, by source.",
+                      counts.slow_read_count, labels);
+  }
+}
+
 }  // namespace
 
 std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
@@ -238,6 +271,7 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
   }
   metrics.AddSample("broken_links", "Links that nodes and gateways report as broken.", link_count);
   AddLatencyMetrics(metrics, *leader);
+  AddProfileMetrics(metrics, leader->profile());
   for (const auto& [type, count] : leader->event_log().event_counts()) {
     metrics.AddSample("events_total", "Events of this term.", count, {{"type", type}});
   }

@@ -81,7 +81,7 @@ Task<Result<ReadVolumeResponse>> FakeCluster::HandleRequest(ReadVolumeRequest re
   co_return response;
 }
 
-Task<Result<EmptyResponse>> FakeCluster::HandleRequest(WriteVolumeRequest request) {
+Task<Result<WriteVolumeResponse>> FakeCluster::HandleRequest(WriteVolumeRequest request) {
   received_writes.push_back(request);
   co_await world.clock().SleepFor(write_delay);
   if (request.epoch != epoch_) co_return MakeError(ErrorCode::kFenced, "stale epoch");
@@ -89,13 +89,13 @@ Task<Result<EmptyResponse>> FakeCluster::HandleRequest(WriteVolumeRequest reques
     co_return MakeError(ErrorCode::kDetached, "stale connection");
   }
   if (write_error) co_return MakeError(*write_error, "injected error");
-  if (!applied_write_ids_.insert(request.write_id).second) co_return EmptyResponse{};
+  if (!applied_write_ids_.insert(request.write_id).second) co_return WriteVolumeResponse{};
   sectors_.erase(sectors_.lower_bound(request.range.offset),
                  sectors_.lower_bound(request.range.end()));
   for (uint64_t position = 0; position < request.data.size(); position += kSectorSize) {
     sectors_[request.range.offset + position] = request.data.Slice(position, kSectorSize);
   }
-  co_return EmptyResponse{};
+  co_return WriteVolumeResponse{};
 }
 
 Task<Result<GetAllocationResponse>> FakeCluster::HandleRequest(GetAllocationRequest request) {

@@ -51,7 +51,7 @@ class FakeCluster {
   Task<Result<OpenVolumeResponse>> HandleRequest(OpenVolumeRequest request);
   Task<Result<EmptyResponse>> HandleRequest(AttachVolumeRequest request);
   Task<Result<ReadVolumeResponse>> HandleRequest(ReadVolumeRequest request);
-  Task<Result<EmptyResponse>> HandleRequest(WriteVolumeRequest request);
+  Task<Result<WriteVolumeResponse>> HandleRequest(WriteVolumeRequest request);
   Task<Result<GetAllocationResponse>> HandleRequest(GetAllocationRequest request);
 
   Epoch epoch_ = 0;

@@ -61,6 +61,7 @@ class RangeReader {
   bool has_read_home() const { return has_read_home_; }
   // True if the read waited for a spin-up or a boot.
   bool has_stalled() const { return has_stalled_; }
+  ReadSource GetSource() const { return has_stalled_ ? ReadSource::kStoppedDisk : source_; }
 
  private:
   struct SourceRead {
@@ -87,7 +88,9 @@ class RangeReader {
   void RecordSpinUp(SourceRead& read);
   void RecordWakeReason(ByteRange range, DiskId disk);
   bool ShouldAbandon(SourceRead& read);
-  void HandleResponse(const SourceRead& read, const Result<DataResponse>& response);
+  // Returns the `handling_time` of a successful `response`.
+  std::optional<Duration> HandleResponse(const SourceRead& read,
+                                         const Result<DataResponse>& response);
   void HandleError(const SourceRead& read, const Error& error);
 
   Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
@@ -113,6 +116,7 @@ class RangeReader {
   std::vector<ScopedCount> node_waits_;
   std::optional<ByteRange> newly_lost_range_;
   uint32_t failure_count_ = 0;
+  ReadSource source_ = ReadSource::kMemory;
   bool is_bisection_ = false;
   bool has_awaited_source_ = false;  // An excluded source may have been repaired meanwhile.
   bool has_read_home_ = false;

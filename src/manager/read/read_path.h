@@ -40,12 +40,15 @@ class ReadPath {
     TimePoint issue_time;  // Model time, like `deadline`.
     TimePoint deadline;
     ReadResources resources;
+    Duration slot_wait_time{};
   };
 
   struct ReadResult {
     Result<Payload> data;
     bool has_read_home = false;
-    bool has_stalled = false;
+    ReadSource source = ReadSource::kMemory;
+
+    bool has_stalled() const { return source == ReadSource::kStoppedDisk; }
   };
 
   // A read in progress whose result will be cached.

@@ -262,7 +262,7 @@ TEST_F(RecoveryTest, EpochIsNotStartedTwice) {
 
 TEST_F(RecoveryTest, LongTailIsReadFromASlowDisk) {
   StartCluster();
-  std::vector<PendingCall<EmptyResponse>> writes;
+  std::vector<PendingCall<WriteVolumeResponse>> writes;
   while (writes.size() < 64) {
     writes.push_back(Send(MakeWrite({writes.size() * kBlock.length, kBlock.length}, 'a')));
   }

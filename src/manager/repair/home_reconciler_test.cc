@@ -219,7 +219,7 @@ TEST_F(MigrationUnderLoadTest, ReplacedHomeIsDroppedDuringContinuousReclaim) {
   Random random(1);
   const auto write_for = [&](Duration duration) {
     for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
-      std::vector<PendingCall<EmptyResponse>> writes;
+      std::vector<PendingCall<WriteVolumeResponse>> writes;
       while (writes.size() < 8) {
         const uint64_t offset = AlignDown(random.DrawBelow(kRunSize), kSectorSize);
         writes.push_back(Send(MakeWrite({offset, kSectorSize}, 'a')));

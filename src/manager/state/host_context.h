@@ -23,6 +23,9 @@ struct HostContext : ManagerHostOptions {
   Duration ToRealDuration(Duration model_duration) const {
     return FromSeconds(ToSeconds(model_duration) / config.time_scale);
   }
+  Duration ToModelDuration(Duration real_duration) const {
+    return FromSeconds(ToSeconds(real_duration) * config.time_scale);
+  }
 
   // For the reads and writes of `disk`.
   const IoTuning& GetTuning(const DiskStatus& disk) const {

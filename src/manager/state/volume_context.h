@@ -4,6 +4,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/request_profile.h"
 #include "manager/state/change_signal.h"
 #include "manager/state/host_context.h"
 #include "manager/state/wait_registry.h"
@@ -30,6 +31,7 @@ class VolumeContext {
   Clock& model_clock() const { return model_clock_; }
   const ManagerConfig& config() const { return host_.config.manager; }
   void RecordProbe(std::string_view name) const { host_.runtime.probes.RecordHit(name); }
+  RequestProfile& profile() const { return host_.runtime.profile; }
 
   const VolumeDirective& directive() const { return directive_; }
   // Requires the same volume and epoch.

@@ -186,7 +186,7 @@ WriteVolumeRequest ManagerFixture::MakeWrite(ByteRange range, char byte) {
 }
 
 void ManagerFixture::Write(ByteRange range, char byte) {
-  const Result<EmptyResponse> written = Call(MakeWrite(range, byte));
+  const Result<WriteVolumeResponse> written = Call(MakeWrite(range, byte));
   ASSERT_TRUE(written) << written.error().message;
 }
 

@@ -10,7 +10,7 @@ class AppendQueueTest : public ManagerFixture {
   // Queues 16 MiB of writes at once, and returns the time until the last is acknowledged.
   Duration SaturateLogs() {
     const TimePoint start_time = GetTime();
-    std::vector<PendingCall<EmptyResponse>> writes;
+    std::vector<PendingCall<WriteVolumeResponse>> writes;
     for (uint64_t offset = 0; offset < record_.size; offset += kWriteSize) {
       writes.push_back(Send(MakeWrite({offset, kWriteSize}, 'a')));
     }
@@ -25,7 +25,7 @@ class AppendQueueTest : public ManagerFixture {
   }
 
   // Leaves sector 0 in flight to the paused node 3, and sector 1 durable on the second pair.
-  std::array<PendingCall<EmptyResponse>, 2> StripeOverPausedPair() {
+  std::array<PendingCall<WriteVolumeResponse>, 2> StripeOverPausedPair() {
     SaturateLogs();
     ReclaimEverything();
     GetProcess(3).Pause();
@@ -70,7 +70,7 @@ TEST_F(AppendQueueTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
   config_.disk.log_capacity = 128 * kMiB;
   StartCluster();
   // The latency rises to three times the hedge delay, as in a growing queue.
-  std::vector<PendingCall<EmptyResponse>> writes;
+  std::vector<PendingCall<WriteVolumeResponse>> writes;
   for (Duration delay = 0ms; delay < 3 * config_.manager.hedge_delay; delay += 10ms) {
     world_.fabric().SetSendDelay(GetNodeAddress(3), delay);
     writes.push_back(Send(MakeWrite(kBlock, 'a')));

@@ -24,7 +24,7 @@ class FairShareTest : public ManagerFixture {
   double MeasureRequests(int count, uint64_t size) {
     const TimePoint start_time = GetTime();
     std::vector<PendingCall<ReadVolumeResponse>> reads;
-    std::vector<PendingCall<EmptyResponse>> writes;
+    std::vector<PendingCall<WriteVolumeResponse>> writes;
     for (int index = 0; index < count; ++index) {
       reads.push_back(Send(ReadVolumeRequest{.range = {kRunSize, size}}));
       writes.push_back(Send(MakeWrite({0, size}, 'a')));

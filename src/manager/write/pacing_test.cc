@@ -29,7 +29,7 @@ class PacingTest : public ManagerFixture {
   }
 
   Random random_{1};
-  std::deque<PendingCall<EmptyResponse>> writes_;
+  std::deque<PendingCall<WriteVolumeResponse>> writes_;
 };
 
 TEST_F(PacingTest, WriterOfASlowHomeKeepsASteadyRateBelowTheBound) {

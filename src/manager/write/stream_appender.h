@@ -71,12 +71,14 @@ class StreamAppender {
     TimePoint send_time;
     Records records;
     std::array<std::optional<PendingCall<AppendLogResponse>>, 2> calls;
+    Duration handling_time{};  // Of the slower member.
   };
 
   bool IsOverdue(TimePoint now) const;  // Requires an uncommitted append.
   PendingCall<AppendLogResponse> SendBatch(const Batch& batch, size_t member) const;
   Task<> AwaitAcknowledgements();
   void CommitOldestBatch();
+  void RecordPhases(const Batch& batch, TimePoint now) const;
   void HandleAppendError(size_t member, const Error& error);
   Task<> RefreshFillFractions();
 

@@ -155,7 +155,7 @@ TEST_F(WritePathTest, FullLogsRefuseWritesAndAcceptThemAgainAfterReclaim) {
   StartCluster();
   KillNode(2, NodePowerState::kOff);
   ByteRange range{0, 16 * kKiB};
-  Result<EmptyResponse> written;
+  Result<WriteVolumeResponse> written;
   while ((written = Call(MakeWrite(range, 'a')))) range.offset += range.length;
   EXPECT_TRUE(HasError(written, ErrorCode::kNoSpace));
   EXPECT_GT(range.offset, kMiB);
@@ -194,7 +194,7 @@ TEST_F(WritePathTest, ExpiredWriteOutlastsABriefLackOfSpace) {
 TEST_F(WritePathTest, ExpiredWritesOfAnOutageSucceedIfTheLogsHaveSpace) {
   config_.disk.log_capacity = 64 * kMiB;
   StartCluster();
-  std::vector<PendingCall<EmptyResponse>> calls;
+  std::vector<PendingCall<WriteVolumeResponse>> calls;
   for (int index = 0; index < 24; ++index) {
     WriteVolumeRequest request = MakeWrite({0, kMiB}, 'a');
     request.age = 2 * config_.manager.request_timeout;
@@ -322,7 +322,7 @@ TEST_F(WritePathTest, DeposedManagerDoesNotAcknowledgeATrimOfUnallocatedExtents)
 TEST_F(WritePathTest, OldWritePassesYoungerWaitingWritesOfOtherRanges) {
   record_.limits.requests_per_second = 10;
   StartCluster();
-  std::vector<PendingCall<EmptyResponse>> writes;
+  std::vector<PendingCall<WriteVolumeResponse>> writes;
   writes.reserve(100);
   for (uint64_t index = 0; index < 100; ++index) {
     writes.push_back(Send(MakeWrite({index * 512, 512}, 'a')));

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/request_profile.h"
 #include "runtime/posix/posix_storage.h"
 #include "runtime/posix/tcp_network.h"
 #include "runtime/scaled_clock.h"
@@ -32,7 +33,8 @@ class ProcessEnvironment final : public PosixEnvironment {
         network_(loop, options.tls),
         runtime_{loop.clock(), options.time_scale == 1 ? loop.clock() : scaled_clock_,
                  network_,     storage_,
-                 random_,      probes_} {}
+                 random_,      probes_,
+                 profile_} {}
 
   Result<> AcquireResources(const PosixOptions& options) {
     if (!options.data_directory.empty()) {
@@ -50,6 +52,7 @@ class ProcessEnvironment final : public PosixEnvironment {
   TcpNetwork network_;
   Random random_{DrawSeed()};
   Probes probes_;
+  RequestProfile profile_;
   Runtime runtime_;
 };
 

@@ -1,6 +1,9 @@
 #include "runtime/virtual/virtual_fabric.h"
 
+#include <boost/random/normal_distribution.hpp>
+
 #include <algorithm>
+#include <cmath>
 
 namespace spindown {
 namespace {
@@ -9,12 +12,20 @@ constexpr Duration kLoopbackDelay = 5us;
 // Bytes of headers and encoded fields that are assumed for each message.
 constexpr uint64_t kMessageOverhead = 128;
 
+double ComputeDelaySigma(const LinkModel& link) {
+  constexpr double kStandardNormalP99 = 2.3263479;
+  if (link.round_trip_p99 <= link.round_trip_time) return 0;
+  return std::log(ToSeconds(link.round_trip_p99) / ToSeconds(link.round_trip_time)) /
+         kStandardNormalP99;
+}
+
 }  // namespace
 
 VirtualFabric::VirtualFabric(VirtualScheduler& scheduler, uint64_t seed, LinkModel link)
     : scheduler_(scheduler),
       random_(seed),
-      propagation_delay_(link.round_trip_time / 2),
+      median_propagation_delay_(link.round_trip_time / 2),
+      delay_sigma_(ComputeDelaySigma(link)),
       nanoseconds_per_byte_(8e9 / link.bits_per_second) {}
 
 void VirtualFabric::PartitionOneWay(std::string_view source, std::string_view destination) {
@@ -59,7 +70,14 @@ PeerId VirtualFabric::ResolveHost(std::string_view address) {
   return host;
 }
 
-std::optional<TimePoint> VirtualFabric::Transmit(PeerId source, PeerId destination, uint64_t size) {
+Duration VirtualFabric::DrawPropagationDelay() {
+  if (delay_sigma_ == 0) return median_propagation_delay_;
+  const double factor = std::exp(boost::random::normal_distribution(0.0, delay_sigma_)(random_));
+  return FromSeconds(ToSeconds(median_propagation_delay_) * factor);
+}
+
+std::optional<TimePoint> VirtualFabric::Transmit(PeerId source, PeerId destination, uint64_t size,
+                                                 Duration propagation_delay) {
   const TimePoint now = scheduler_.now();
   if (source == destination) return now + kLoopbackDelay;
   if (!IsReachable(source, destination) || DrawFault(faults_.loss_probability)) return std::nullopt;
@@ -71,7 +89,13 @@ std::optional<TimePoint> VirtualFabric::Transmit(PeerId source, PeerId destinati
   sender.egress_free_time = std::max(sender.egress_free_time, now) + transfer_time;
   receiver.ingress_free_time = std::max(receiver.ingress_free_time, now) + transfer_time;
   TimePoint arrival_time = std::max(sender.egress_free_time, receiver.ingress_free_time) +
-                           propagation_delay_ + sender.send_delay;
+                           propagation_delay + sender.send_delay;
+  if (delay_sigma_ > 0) {
+    std::vector<TimePoint>& times = receiver.last_arrival_times;
+    const size_t index = std::to_underlying(source);
+    if (index >= times.size()) times.resize(index + 1);
+    arrival_time = times[index] = std::max(arrival_time, times[index] + transfer_time);
+  }
   if (const auto link = link_delays_.find({source, destination}); link != link_delays_.end()) {
     arrival_time += link->second;
   }

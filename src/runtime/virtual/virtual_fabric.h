@@ -16,8 +16,11 @@
 namespace spindown {
 
 struct LinkModel {
-  Duration round_trip_time = 200us;
-  double bits_per_second = 10e9;  // Of each host, in each direction.
+  Duration round_trip_time = 200us;  // The median.
+  double bits_per_second = 10e9;     // Of each host, in each direction.
+  // If it is above the median, round trips are log-normal. A link still delivers in order, so a
+  // slow message also delays its successors.
+  Duration round_trip_p99{};
 };
 
 // Random faults of each message between two different hosts.
@@ -42,6 +45,7 @@ class VirtualFabric {
     TimePoint egress_free_time;
     TimePoint ingress_free_time;
     std::vector<std::optional<TimePoint>> last_response_times;  // Indexed by the sender's PeerId.
+    std::vector<TimePoint> last_arrival_times;  // Likewise. Only with log-normal round trips.
   };
 
   VirtualFabric(VirtualScheduler& scheduler, uint64_t seed, LinkModel link);
@@ -73,8 +77,14 @@ class VirtualFabric {
   PeerId ResolveHost(std::string_view address);
   // The reference is valid until the next ResolveHost.
   Host& GetHost(PeerId host) { return hosts_[std::to_underlying(host)]; }
+  // Returns half of a round trip, for both messages of one call.
+  Duration DrawPropagationDelay();
   // Queues `size` bytes on both hosts' links. Returns their arrival time, unless they are lost.
-  std::optional<TimePoint> Transmit(PeerId source, PeerId destination, uint64_t size);
+  std::optional<TimePoint> Transmit(PeerId source, PeerId destination, uint64_t size,
+                                    Duration propagation_delay);
+  std::optional<TimePoint> Transmit(PeerId source, PeerId destination, uint64_t size) {
+    return Transmit(source, destination, size, DrawPropagationDelay());
+  }
   // Returns how much later a duplicate of a request arrives, if the request is duplicated.
   std::optional<Duration> DrawDuplicateDelay();
   VirtualScheduler& scheduler() { return scheduler_; }
@@ -88,7 +98,8 @@ class VirtualFabric {
 
   VirtualScheduler& scheduler_;
   Random random_;
-  Duration propagation_delay_;
+  Duration median_propagation_delay_;
+  double delay_sigma_;  // Of the logarithm.
   double nanoseconds_per_byte_;
   NetworkFaults faults_;
   std::vector<Host> hosts_;

@@ -20,6 +20,7 @@ struct CallRoute {
   VirtualFabric& fabric;
   PeerId client;
   PeerId server;
+  Duration propagation_delay;
   ResponsePromise promise;
   DeliveryTokenPtr token;
 };
@@ -78,7 +79,8 @@ class RequestPacket final : public DetachedTimer, public Responder {
     SPINDOWN_CHECK(size <= kMaxMessageSize);
     VirtualFabric& fabric = route_.fabric;
     const PeerId client = route_.client;
-    const std::optional<TimePoint> arrival_time = fabric.Transmit(route_.server, client, size);
+    const std::optional<TimePoint> arrival_time =
+        fabric.Transmit(route_.server, client, size, route_.propagation_delay);
     if (!arrival_time) return;
     ScheduleArrival(fabric,
                     std::make_unique<ResponsePacket>(std::move(route_), std::move(response)),
@@ -114,13 +116,16 @@ Future<Result<MessagePtr>> VirtualNetwork::Call(PeerId peer, MethodId method, Me
 
   const uint64_t size = request->GetDataSize();
   SPINDOWN_CHECK(size <= kMaxMessageSize);
-  const std::optional<TimePoint> arrival_time = fabric_.Transmit(host_, peer, size);
+  const Duration propagation_delay = fabric_.DrawPropagationDelay();
+  const std::optional<TimePoint> arrival_time =
+      fabric_.Transmit(host_, peer, size, propagation_delay);
   if (!arrival_time) return promise.GetFuture();
 
   const auto send_request = [&](MessagePtr message, TimePoint time) {
     ScheduleArrival(fabric_,
-                    std::make_unique<RequestPacket>(CallRoute{fabric_, host_, peer, promise, token},
-                                                    method, std::move(message)),
+                    std::make_unique<RequestPacket>(
+                        CallRoute{fabric_, host_, peer, propagation_delay, promise, token}, method,
+                        std::move(message)),
                     peer, time);
   };
   if (const auto delay = fabric_.DrawDuplicateDelay(); delay && peer != host_) {
@@ -158,11 +163,12 @@ void VirtualNetwork::PingPeer(PeerId peer) {
   const TimePoint now = fabric_.scheduler().now();
   if (now < next_ping_times_[peer]) return;
   next_ping_times_[peer] = now + kMinPingInterval;
-  if (const std::optional<TimePoint> arrival_time = fabric_.Transmit(host_, peer, 0)) {
-    ScheduleArrival(
-        fabric_,
-        std::make_unique<RequestPacket>(CallRoute{fabric_, host_, peer}, kPingMethod, nullptr),
-        peer, *arrival_time);
+  const Duration delay = fabric_.DrawPropagationDelay();
+  if (const std::optional<TimePoint> arrival_time = fabric_.Transmit(host_, peer, 0, delay)) {
+    ScheduleArrival(fabric_,
+                    std::make_unique<RequestPacket>(CallRoute{fabric_, host_, peer, delay},
+                                                    kPingMethod, nullptr),
+                    peer, *arrival_time);
   }
 }
 

@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
+#include "base/histogram.h"
 #include "rpc/rpc.h"
 #include "runtime/virtual/virtual_process.h"
 
@@ -44,7 +46,8 @@ struct EchoServer {
 };
 
 struct EchoCluster {
-  explicit EchoCluster(uint64_t seed = 1) : world(seed) {}
+  explicit EchoCluster(uint64_t seed = 1, LinkModel link = {})
+      : world(seed, kVirtualCalendarOrigin, link) {}
 
   PendingCall<int> SendRequest(EchoRequest request, Duration timeout = 1s) {
     Network& network = client.network();
@@ -58,6 +61,26 @@ struct EchoCluster {
 };
 
 class VirtualNetworkTest : public testing::Test, public EchoCluster {};
+
+TEST(LogNormalNetworkTest, RoundTripsHaveTheConfiguredPercentiles) {
+  EchoCluster cluster(1, {.round_trip_time = 1ms, .round_trip_p99 = 5ms});
+  LatencyHistogram round_trips;
+  while (round_trips.count() < 20'000) {
+    const Duration start_time = cluster.GetElapsedTime();
+    ASSERT_TRUE(cluster.world.RunToCompletion(cluster.SendRequest({})));
+    round_trips.Record(cluster.GetElapsedTime() - start_time);
+  }
+  EXPECT_NEAR(round_trips.GetPercentile(50) / 1.0ms, 1, 0.03);
+  EXPECT_NEAR(round_trips.GetPercentile(99) / 1.0ms, 5, 0.3);
+}
+
+TEST(LogNormalNetworkTest, LinkDeliversInOrder) {
+  EchoCluster cluster(1, {.round_trip_time = 1ms, .round_trip_p99 = 5ms});
+  for (int value = 0; value < 100; ++value) cluster.SendRequest({.value = value});
+  cluster.world.RunFor(1s);
+  EXPECT_EQ(cluster.server->received_values.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(cluster.server->received_values));
+}
 
 TEST_F(VirtualNetworkTest, SmallCallTakesOneRoundTrip) {
   EXPECT_EQ(world.RunToCompletion(SendRequest({.value = 7})), 7);

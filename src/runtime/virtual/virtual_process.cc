@@ -16,7 +16,8 @@ VirtualProcess::VirtualProcess(VirtualWorld& world, std::string address, Virtual
                .network = network_,
                .storage = storage_,
                .random = random_,
-               .probes = world.probes()} {
+               .probes = world.probes(),
+               .profile = world.GetProfile(network_.GetLocalAddress())} {
   storage_.AttachProcess(clock_);
 }
 

@@ -2,6 +2,12 @@
 
 namespace spindown {
 
+RequestProfile VirtualWorld::SumProfiles() const {
+  RequestProfile sum;
+  for (const auto& [address, profile] : profiles_) sum.Add(profile);
+  return sum;
+}
+
 void VirtualWorld::RunFor(Duration duration) {
   const TimePoint deadline = scheduler_.now() + duration;
   RunReadyCoroutines();

@@ -2,13 +2,16 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <source_location>
+#include <string>
 #include <type_traits>
 #include <utility>
 #include <variant>
 
 #include "base/check.h"
+#include "base/request_profile.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 #include "runtime/virtual/virtual_fabric.h"
@@ -37,6 +40,9 @@ class VirtualWorld {
   Random& random() { return random_; }
   // Shared by all processes.
   Probes& probes() { return probes_; }
+  // Shared by the successive processes of one host.
+  RequestProfile& GetProfile(const std::string& address) { return profiles_[address]; }
+  RequestProfile SumProfiles() const;
 
   void RunFor(Duration duration);
   // Evaluates `condition` after each event. Returns false if it does not hold within `timeout`.
@@ -78,6 +84,7 @@ class VirtualWorld {
 
   Random random_;
   Probes probes_;
+  std::map<std::string, RequestProfile> profiles_;
   VirtualScheduler scheduler_;
   VirtualClock clock_;
   VirtualFabric fabric_;
