@@ -48,6 +48,8 @@ struct ControllerOptions {
   std::string api_url;  // Published in the LeaderRecord.
   PolicyFactory make_policy = MakePowerPolicy;
   std::optional<WallTime> host_boot_time;  // Unset: the host has booted with the process.
+  PlacerFactory make_placer = MakePlacer;
+  JobRunner run_job = RunJobInline;  // Runs the calls of the policy.
 };
 
 // One term of the elected controller. It observes the cluster, asks the policy for a plan, and
@@ -65,7 +67,9 @@ class Leader {
         host_boot_time_(options.host_boot_time),
         store_(options.runtime, options.metadata, election),
         events_(options.runtime, store_),
-        planner_(options.runtime, options.config, options.make_policy, store_, events_, cluster_),
+        planner_(options.runtime, options.config,
+                 {options.make_policy, options.make_placer, options.run_job}, store_, events_,
+                 cluster_),
         journals_(environment_, options.metadata, cluster_, history_) {}
 
   // Loads the metadata, waits for the nodes' first reports, and starts the control loop. Fails if
@@ -185,7 +189,9 @@ class Leader {
   Task<Result<>> Load();
   void ResumeEmergency(WallTime process_start_time);
   Task<> RunControlLoop();
+  bool UpdateIsolation();
   void ApplyPlan();
+  Task<> RunAssignmentLoop();
   Task<Result<>> CollectReports();
   Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);
   Task<Result<>> EndPowerLimits(RestoreRequest request);
@@ -196,6 +202,7 @@ class Leader {
   std::optional<WallTime> host_boot_time_;
   LeaderStore store_;
   EventLog events_;
+  Trigger assignment_due_;
   ClusterState cluster_{environment_, store_, events_};
   TermVerifier term_verifier_{environment_, store_, cluster_};
   Planner planner_;
@@ -225,7 +232,7 @@ class Leader {
   PowerOffSequencer power_offs_{environment_, cluster_, view_, prober_};
   BootSequencer boots_{environment_, store_, events_, cluster_, planner_, limits_, prober_, meter_};
   HostShutdown host_shutdowns_{environment_, events_, cluster_, prober_, meter_};
-  RepairScheduler repairs_{environment_, store_, events_, cluster_, planner_, limits_};
+  RepairScheduler repairs_{environment_, events_, cluster_, planner_, limits_};
   CapService caps_{environment_, store_, events_, cluster_, planner_, limits_, view_, meter_};
   ShutdownService shutdown_{environment_, store_,  events_, cluster_,
                             planner_,     limits_, meter_,  ledger_};

@@ -64,7 +64,9 @@ struct ClusterModel {
 
   explicit ClusterModel(const Config& cluster_config);
 
-  // Takes the current set of nodes and volumes, and their layouts.
+  // Takes the current nodes and their disks.
+  void UpdateNodes(const ClusterObservation& cluster);
+  // Also takes the current set of volumes, and their layouts.
   void UpdateMembership(const ClusterObservation& cluster);
   // Also advances the time, takes `current_cap`, and learns from the counters.
   void Observe(const ClusterObservation& cluster, const std::optional<PowerCap>& current_cap);

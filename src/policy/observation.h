@@ -47,6 +47,8 @@ struct VolumeObservation {
   // The latest report. The controller keeps its counters cumulative across epochs.
   VolumeReport report;
   std::optional<VolumeCommand> command;
+  // Model time. This policy has not chosen `manager`, but keeps it until then if its node stays on.
+  TimePoint manager_hold_end = TimePoint::min();
 };
 
 struct ClusterObservation {

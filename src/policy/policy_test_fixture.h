@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "policy/placement/placer.h"
 #include "policy/power_policy.h"
 
 namespace spindown {
@@ -30,7 +31,7 @@ class PolicyFixture : public testing::Test {
     VolumeRecord record = {.id = static_cast<VolumeId>(cluster_.volumes.size() + 1),
                            .size = size,
                            .volume_class = volume_class};
-    record.runs = policy_->MakeRunPlacer(cluster_)(record).value();
+    record.runs = MakeRunPlacer(config_, cluster_, plan_)(record).value();
     cluster_.volumes[record.id].record = record;
     return record.id;
   }

@@ -13,7 +13,6 @@
 #include "policy/placement/manager_planner.h"
 #include "policy/placement/migration_batch.h"
 #include "policy/placement/mirror_planner.h"
-#include "policy/placement/placement.h"
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
 #include "policy/placement/usage_learner.h"
@@ -78,6 +77,20 @@ EnergyCause GetPowerCause(const ClusterModel& model, const NodeModel& node) {
   }
 }
 
+bool IsHardCapReached(const ClusterModel& model) {
+  const size_t powered_count = std::ranges::count_if(
+      model.nodes, [&](const NodeModel& node) { return model.IsPlannedOn(node); });
+  return model.cap && !model.cap->is_soft &&
+         powered_count >= model.decisions.cap.machine_count.value_or(0);
+}
+
+bool IsManagerHeld(const ClusterModel& model, const VolumeObservation& volume) {
+  if (model.time >= volume.manager_hold_end || volume.manager == 0) return false;
+  const NodeModel& node = model.nodes[volume.manager];
+  return model.IsAvailable(node) && !node.is_avoided && !node.is_evacuating &&
+         !model.IsSwappable(node) && (model.IsCore(node) || model.IsServingVolumes(node));
+}
+
 // The four policies share every planning pass. They differ in the rules that the passes apply.
 class PlanningPolicy final : public PowerPolicy {
  public:
@@ -89,13 +102,6 @@ class PlanningPolicy final : public PowerPolicy {
 
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
     return PlanningPolicy(*this).BuildPlan(cluster, cap);
-  }
-
-  RunPlacer MakeRunPlacer(const ClusterObservation& cluster) override {
-    model_.UpdateMembership(cluster);
-    return [this, space = SpaceMap(model_, cluster, {})](const VolumeRecord& volume) mutable {
-      return PlaceNewRuns(model_, volume, space);
-    };
   }
 
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
@@ -136,6 +142,12 @@ class PlanningPolicy final : public PowerPolicy {
     model_.stored_cycle_budgets[record.id] = record;
   }
 
+  void RestoreRoles(const RolesRecord& roles) override {
+    for (const NodeId id : roles.core_nodes) model_.decisions.core.is_core[id] = true;
+    for (const NodeId id : roles.log_hosts) model_.decisions.core.is_log_host[id] = true;
+    log_planner_.RestoreGroups(roles.log_groups);
+  }
+
  private:
   const PowerPlan& BuildPlan(const ClusterObservation& cluster,
                              const std::optional<PowerCap>& cap) {
@@ -149,6 +161,8 @@ class PlanningPolicy final : public PowerPolicy {
     manager_planner_.PlanManagers(model_, plan_);
     plan_.shed_reserve = model_.decisions.reserve.nodes;
     plan_.cap_obstacle = model_.decisions.cap.blocked_reason;
+    plan_.is_hard_cap_reached = IsHardCapReached(model_);
+    plan_.roles = {.log_groups = log_planner_.ListGroups()};
     for (const auto& [id, observed] : cluster.nodes) CopyNodePlan(model_.nodes[id]);
     for (const auto& [id, volume] : model_.volumes) CopyVolumePlan(volume);
     return plan_;
@@ -191,6 +205,8 @@ class PlanningPolicy final : public PowerPolicy {
     plan.is_power_off_deferred = model_.decisions.cap.is_power_off_deferred[node.id];
     plan.reason = model_.IsCapped(node) ? "power cap" : DescribeDemand(model_.GetDemand(node));
     plan.cause = GetPowerCause(model_, node);
+    if (model_.IsCore(node)) plan_.roles.core_nodes.push_back(node.id);
+    if (model_.IsLogHost(node)) plan_.roles.log_hosts.push_back(node.id);
     plan.disks.clear();
     for (const DiskModel& disk : node.disks) plan.disks.push_back(BuildDiskPlan(model_, disk));
   }
@@ -202,6 +218,7 @@ class PlanningPolicy final : public PowerPolicy {
     plan.power_state = is_capped ? VolumePowerState::kSleeping : state.power_state;
     plan.reason = is_capped ? "a power cap keeps its servers off" : state.reason;
     plan.log_pairs = model_.decisions.logs.pairs[volume.id];
+    if (IsManagerHeld(model_, *volume.observation)) plan.manager = volume.observation->manager;
   }
 
   ClusterModel model_;

@@ -9,6 +9,7 @@
 #include "base/config/config.h"
 #include "base/result.h"
 #include "metadata/cycle_budget_record.h"
+#include "metadata/roles_record.h"
 #include "policy/energy_cause.h"
 #include "policy/observation.h"
 
@@ -41,6 +42,7 @@ struct VolumePlan {
   std::string reason;  // For the event log and `volume explain`.
   NodeId manager = 0;  // A running node, or 0 if there is none.
   std::vector<LogPair> log_pairs;
+  bool operator==(const VolumePlan&) const = default;
 };
 
 // The desired state of the cluster. The controller converges to it safely: it drains a node before
@@ -51,6 +53,9 @@ struct PowerPlan {
   // Powered nodes that can go off together now and leave every awake volume a powered home.
   std::vector<NodeId> shed_reserve;
   std::string cap_obstacle;  // What prevents meeting the cap. Empty if nothing does.
+  // A node that is off then boots only in an exchange, which some caps never allow.
+  bool is_hard_cap_reached = false;
+  RolesRecord roles;
 };
 
 // Replaces one disk of RunPlacement::disks. Without a source it adds a disk, and without a target
@@ -67,10 +72,6 @@ struct HomeMove {
 // or with none.
 bool ApplyMove(VolumeRecord& record, const HomeMove& move);
 
-// Returns the runs that extend `volume.runs` to cover `volume.size`, or kNoSpace. The runs of each
-// call occupy space for the later ones.
-using RunPlacer = std::function<Result<std::vector<RunPlacement>>(const VolumeRecord& volume)>;
-
 // Decides from observations alone: it performs no I/O and is deterministic.
 class PowerPolicy {
  public:
@@ -83,8 +84,6 @@ class PowerPolicy {
   // Returns the plan that `cap` would cause, without changing the policy's state.
   virtual PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const = 0;
 
-  // The placer is valid until it fails, `cluster` changes, or another method is called.
-  virtual RunPlacer MakeRunPlacer(const ClusterObservation& cluster) = 0;
   // Returns a bounded batch of moves to start now. They replace the homes on `lost_disks` and on
   // evacuating nodes first, then separate homes that share a rack, and then balance load and
   // activity. Called every minute of model time, and promptly when `lost_disks` changes or a move
@@ -101,6 +100,8 @@ class PowerPolicy {
   // them every few minutes, and restores them like the histories.
   virtual std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() { return {}; }
   virtual void RestoreCycleBudget(const CycleBudgetRecord& /*record*/) {}
+  // Takes PowerPlan::roles of the previous policy, before the first UpdatePlan.
+  virtual void RestoreRoles(const RolesRecord& /*roles*/) {}
 };
 
 // Returns the policy named by config.policy.name.

@@ -96,7 +96,7 @@ TEST_F(RackConstraintTest, VolumeThatFitsOnlyInOneRackIsRefused) {
   StartCluster(4, 1);
   LabelRacks({"a", "a", "a", "b"});
   CreateVolume(kHomeCapacity);
-  const auto runs = policy_->MakeRunPlacer(cluster_)({.id = 2, .size = kGiB});
+  const auto runs = MakeRunPlacer(config_, cluster_, plan_)({.id = 2, .size = kGiB});
   ASSERT_TRUE(HasError(runs, ErrorCode::kNoSpace));
   EXPECT_THAT(runs.error().message, testing::HasSubstr("in at least two racks"));
 }

@@ -1,5 +1,8 @@
 #include "controller/election/leader_store.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "metadata/history_records.h"
 
 namespace spindown {
@@ -7,6 +10,9 @@ namespace {
 
 // Rewritten by every transaction of a leader that deletes a key.
 constexpr const char* kDeletionKey = "deletion";
+// Both leave room for what Write and Commit add, within the limits of etcd.
+constexpr size_t kMaxGroupOperationCount = Transaction::kMaxOperationCount - 8;
+constexpr size_t kMaxGroupSize = 512 * kKiB;
 
 }  // namespace
 
@@ -36,13 +42,16 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
   const std::string key = is_deletion ? transaction.deletes.front() : transaction.puts.front().key;
   if (!transaction.deletes.empty()) transaction.puts.push_back({kDeletionKey, ""});
   const std::vector<Transaction::Comparison> conditions = transaction.comparisons;
-  for (std::optional<Revision> compared_revision;; co_await runtime_.clock.SleepFor(kRetryDelay)) {
+  std::optional<Revision> compared_revision;
+  for (int attempt = 0;; ++attempt) {
+    if (attempt > 1) co_await runtime_.clock.SleepFor(kRetryDelay);
     // Read before `key`, because an earlier attempt may itself have changed these keys.
     bool has_failed_condition = false;
     for (const Transaction::Comparison& condition : conditions) {
+      if (attempt == 0 || has_failed_condition) break;
       const Result<KeyValue> current = co_await Retry([&] { return metadata_.Get(condition.key); });
       if (!current) co_return ForwardError(current);
-      has_failed_condition |= current->revision != condition.expected_revision;
+      has_failed_condition = current->revision != condition.expected_revision;
     }
     const Result<KeyValue> entry = co_await Retry([&] { return metadata_.Get(key); });
     if (!entry) co_return ForwardError(entry);
@@ -66,6 +75,55 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
     Result<Revision> revision = co_await Commit(transaction);
     if (!HasError(revision, ErrorCode::kConflict)) co_return revision;
   }
+}
+
+Task<Result<Revision>> LeaderStore::WriteInGroup(Transaction transaction) {
+  SPINDOWN_CHECK(transaction.deletes.empty());
+  const auto result = pending_members_.emplace_back(std::move(transaction)).result.GetFuture();
+  if (group_writer_.empty()) group_writer_.Spawn(WriteGroups());
+  co_return co_await result;
+}
+
+// Write fails only if no attempt was or will be applied, so each member can then try by itself.
+Task<> LeaderStore::WriteGroups() {
+  while (!pending_members_.empty()) {
+    std::vector<GroupMember> members = TakeGroup();
+    Transaction group;
+    for (const GroupMember& member : members) {
+      std::ranges::copy(member.transaction.comparisons, std::back_inserter(group.comparisons));
+      std::ranges::copy(member.transaction.puts, std::back_inserter(group.puts));
+    }
+    const Result<Revision> revision = co_await Write(std::move(group));
+    TaskScope single_writes;
+    for (GroupMember& member : members) {
+      if (revision || members.size() == 1) {
+        member.result.SetValue(revision);
+      } else {
+        single_writes.Spawn(WriteMember(std::move(member)));
+      }
+    }
+    co_await single_writes.Join();
+  }
+}
+
+std::vector<LeaderStore::GroupMember> LeaderStore::TakeGroup() {
+  std::vector<GroupMember> members;
+  size_t operation_count = 0;
+  size_t size = 0;
+  for (; !pending_members_.empty(); pending_members_.pop_front()) {
+    const Transaction& next = pending_members_.front().transaction;
+    operation_count += std::max(next.comparisons.size(), next.puts.size());
+    for (const Transaction::Put& put : next.puts) size += put.value.size();
+    if (!members.empty() && (operation_count > kMaxGroupOperationCount || size > kMaxGroupSize)) {
+      break;
+    }
+    members.push_back(std::move(pending_members_.front()));
+  }
+  return members;
+}
+
+Task<> LeaderStore::WriteMember(GroupMember member) {
+  member.result.SetValue(co_await Write(std::move(member.transaction)));
 }
 
 }  // namespace spindown

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "controller/election/election.h"
+#include "controller/state/time_slicer.h"
 #include "metadata/records.h"
+#include "runtime/future.h"
 #include "runtime/semaphore.h"
 
 namespace spindown {
@@ -37,6 +40,9 @@ class LeaderStore {
   // first key must not overlap. Never completes in a term that has ended. Fails with kConflict
   // only if one of the comparisons of `transaction` does not hold.
   Task<Result<Revision>> Write(Transaction transaction);
+  // Like Write, for a transaction without deletions. Concurrent calls, which must not share a key,
+  // share commits. The failure of one never fails another. A cancelled call may still be applied.
+  Task<Result<Revision>> WriteInGroup(Transaction transaction);
 
   // Fails with kNotFound for a missing record.
   template <typename Record, typename Id>
@@ -44,9 +50,22 @@ class LeaderStore {
     return Retry([this, id] { return GetRecord<Record>(metadata_, id); });
   }
 
+  // Omits the records whose revision is below `min_revision`.
   template <typename Record>
-  Task<Result<std::vector<Stored<Record>>>> List() {
-    return Retry([this] { return ListRecords<Record>(metadata_); });
+  Task<Result<std::vector<Stored<Record>>>> List(Revision min_revision = 0) {
+    auto entries =
+        co_await Retry([this] { return metadata_.List(std::string(Record::kKeyPrefix)); });
+    if (!entries) co_return ForwardError(entries);
+    std::vector<Stored<Record>> records;
+    TimeSlicer slicer(runtime_.clock);
+    for (KeyValue& entry : *entries) {
+      if (entry.revision < min_revision) continue;
+      Result<Stored<Record>> stored = DecodeRecord<Record>(std::exchange(entry, {}));
+      if (!stored) co_return ForwardError(stored);
+      records.push_back(std::move(*stored));
+      if (slicer.ShouldYield()) co_await slicer.Yield();
+    }
+    co_return records;
   }
 
   // Reads the only record of its type into `record`, if it exists.
@@ -69,6 +88,15 @@ class LeaderStore {
   static constexpr Duration kRetryDelay = 200ms;
   static constexpr uint64_t kMaxConcurrentRequestCount = 32;
 
+  struct GroupMember {
+    Transaction transaction;
+    Promise<Result<Revision>> result;
+  };
+
+  Task<> WriteGroups();
+  std::vector<GroupMember> TakeGroup();
+  Task<> WriteMember(GroupMember member);
+
   template <typename Operation>
   std::invoke_result_t<Operation> Retry(Operation operation) {
     const Semaphore::Permit permit = co_await requests_.Acquire();
@@ -84,6 +112,9 @@ class LeaderStore {
   MetadataStore& metadata_;
   const Election& election_;
   Semaphore requests_{kMaxConcurrentRequestCount};
+  // One for each volume that is locked.
+  std::deque<GroupMember> pending_members_;
+  TaskScope group_writer_;
 };
 
 }  // namespace spindown

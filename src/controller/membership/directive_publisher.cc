@@ -24,7 +24,15 @@ DiskPlan GetDiskPlan(const NodePlan* plan, uint32_t index) {
 }  // namespace
 
 void DirectivePublisher::PublishPlan() {
-  for (const auto& [id, volume] : cluster_.volumes()) DraftVolumeDirective(volume);
+  for (const auto& [id, node] : cluster_.nodes()) {
+    // The epochs of these volumes name an earlier boot.
+    Publication& publication = publications_[id];
+    if (publication.directive_boot_id != node.record().boot_id) publication.directive.volumes = {};
+  }
+  if (std::exchange(should_quiesce_, limits_.is_shutting_down()) != limits_.is_shutting_down()) {
+    for (const auto& [id, volume] : cluster_.volumes()) changed_volumes_.insert(id);
+  }
+  for (const VolumeId id : std::exchange(changed_volumes_, {})) PublishVolume(id);
   const uint32_t spin_up_limit = ComputeSpinUpLimit();
   for (auto& [id, node] : cluster_.nodes()) {
     Publication& publication = publications_[id];
@@ -114,24 +122,46 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
 }
 
 // A node that is marked failed keeps its volumes until they have new epochs: it may still run.
-void DirectivePublisher::DraftVolumeDirective(const VolumeEntry& volume) {
-  const NodeEntry* const node = cluster_.FindNode(volume.epoch.manager);
-  if (node == nullptr || node->record().boot_id != volume.epoch.manager_boot_id) return;
-  Publication& publication = publications_[node->id()];
-  std::vector<VolumeDirective>& directives = publication.draft.volumes;
-  if (publication.draft_volume_count == directives.size()) directives.emplace_back();
-  VolumeDirective& directive = directives[publication.draft_volume_count++];
-  directive.volume = volume.id();
-  directive.epoch = volume.epoch.epoch;
-  directive.record_revision = volume.record_revision;
-  directive.log_pairs = planner_.plan().volumes.at(volume.id()).log_pairs;
-  directive.should_quiesce = limits_.is_shutting_down();
+void DirectivePublisher::PublishVolume(VolumeId id) {
+  const auto find_position = [id](std::vector<VolumeDirective>& directives) {
+    return std::ranges::lower_bound(directives, id, {}, &VolumeDirective::volume);
+  };
+  const VolumeEntry* const volume = cluster_.FindVolume(id);
+  const NodeEntry* const node =
+      volume == nullptr ? nullptr : cluster_.FindNode(volume->epoch.manager);
+  const bool has_manager =
+      node != nullptr && node->record().boot_id == volume->epoch.manager_boot_id;
+  if (const auto previous = published_managers_.find(id);
+      previous != published_managers_.end() && (!has_manager || previous->second != node->id())) {
+    Publication& publication = publications_.at(previous->second);
+    std::vector<VolumeDirective>& directives = publication.directive.volumes;
+    if (const auto found = find_position(directives);
+        found != directives.end() && found->volume == id) {
+      directives.erase(found);
+      publication.has_changed_volumes = true;
+    }
+    published_managers_.erase(previous);
+  }
+  if (!has_manager) return;
+  published_managers_[id] = node->id();
+  Publication& publication = publications_.at(node->id());
+  std::vector<VolumeDirective>& directives = publication.directive.volumes;
+  auto position = find_position(directives);
+  if (position == directives.end() || position->volume != id)
+    position = directives.emplace(position);
+  VolumeDirective directive{.volume = id,
+                            .epoch = volume->epoch.epoch,
+                            .record_revision = volume->record_revision,
+                            .log_pairs = planner_.GetLogPairs(id),
+                            .should_quiesce = should_quiesce_};
+  if (*position == directive) return;
+  *position = std::move(directive);
+  publication.has_changed_volumes = true;
 }
 
 bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& publication,
                                           uint32_t spin_up_limit) {
-  NodeDirective& draft = publication.draft;
-  draft.volumes.resize(std::exchange(publication.draft_volume_count, 0));
+  NodeDirective& draft = draft_directive_;
   draft.disks.clear();
   const NodePlan* const plan = planner_.FindNodePlan(node.id());
   for (uint32_t index = 0; index < node.record().disk_count; ++index) {
@@ -141,8 +171,13 @@ bool DirectivePublisher::PublishDirective(const NodeEntry& node, Publication& pu
   draft.power_off_revision = node.lifecycle.power_off_revision();
 
   const BootId boot_id = node.record().boot_id;
-  if (draft == publication.directive && boot_id == publication.directive_boot_id) return false;
-  publication.directive = draft;
+  std::vector<VolumeDirective> volumes = std::exchange(publication.directive.volumes, {});
+  const bool has_changed = std::exchange(publication.has_changed_volumes, false) ||
+                           draft != publication.directive ||
+                           boot_id != publication.directive_boot_id;
+  if (has_changed) publication.directive = draft;
+  publication.directive.volumes = std::move(volumes);
+  if (!has_changed) return false;
   publication.directive_boot_id = boot_id;
   publication.directive_sequence = ++sequence_;
   return true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "controller/election/leader_store.h"
@@ -28,7 +30,8 @@ class DirectivePublisher {
         history_(history),
         prober_(prober) {}
 
-  // Publishes the current plan, and prompts each node whose directive has changed.
+  // Publishes the current plan, and prompts each node whose directive has changed. It visits only
+  // the volumes that have changed.
   void PublishPlan();
   // Publishes the reported disk states of `node` without waiting for the next plan.
   void PublishDiskStates(const NodeEntry& node);
@@ -42,13 +45,11 @@ class DirectivePublisher {
     NodeDirective directive;
     BootId directive_boot_id = 0;
     uint64_t directive_sequence = 0;
-    // The next directive. It keeps its buffers, so an unchanged plan allocates no memory.
-    NodeDirective draft;
-    size_t draft_volume_count = 0;
+    bool has_changed_volumes = false;  // Since `directive_sequence`.
   };
 
   void PublishView(const NodeEntry& node, Publication& publication);
-  void DraftVolumeDirective(const VolumeEntry& volume);
+  void PublishVolume(VolumeId id);
   // Returns true if the directive has changed.
   bool PublishDirective(const NodeEntry& node, Publication& publication, uint32_t spin_up_limit);
   uint32_t ComputeSpinUpLimit() const;
@@ -64,6 +65,10 @@ class DirectivePublisher {
   std::map<NodeId, Publication> publications_;
   std::map<uint64_t, const NodeView*> views_by_sequence_;
   NodeView draft_view_;
+  NodeDirective draft_directive_;
+  VolumeIdSet& changed_volumes_ = cluster_.SubscribeToVolumes(VolumeChange::kPlan);
+  absl::flat_hash_map<VolumeId, NodeId> published_managers_;  // Never iterated.
+  bool should_quiesce_ = false;
 };
 
 }  // namespace spindown

@@ -214,7 +214,7 @@ void EvacuationService::ApplyPlan() {
 
 Task<Result<>> EvacuationService::StartEvacuation(EvacuationRequest request) {
   const StorageUnit unit = request.unit;
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   const Result<NodeEntry*> node = GetNode(unit);
   if (!node) co_return ForwardError(node);
   NodeRecord marked = (*node)->record();
@@ -244,7 +244,7 @@ Task<Result<>> EvacuationService::CancelEvacuation(StorageUnit unit) {
   if (IsStored((*node)->record(), {unit})) {
     if (Result<> confirmed = co_await ConfirmNodeState(**node); !confirmed) co_return confirmed;
   }
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   if ((*node)->record().is_removed) co_return MakeMissingNodeError(unit.node);
   if (!IsStored((*node)->record(), {unit})) co_return {};
   evacuated_units_.erase(unit);
@@ -328,7 +328,7 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
     co_await planner_.WaitUntil(is_down, 2 * environment_.config().controller.failure_timeout);
   }
 
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   std::vector<VolumeLoss> unlisted_losses;
   if (Result<> listed = co_await AddUnlistedLosses(unit, unlisted_losses); !listed) {
     co_return ForwardError(listed);
@@ -492,7 +492,7 @@ Task<Result<>> EvacuationService::ConfirmNodeState(const NodeEntry& node) {
 }
 
 Task<> EvacuationService::CompleteEvacuations() {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   std::set<StorageUnit> checked_units;
   for (const StorageUnit unit : FindCompletableUnits()) {
     if (co_await CheckUnlistedData(unit)) checked_units.insert(unit);

@@ -224,7 +224,7 @@ Task<Result<CapOutcome>> CapService::SetCap(CapRequest request) {
                      .powered_before = cluster_.CountPoweredNodes(),
                      .watts_before = meter_.GetClusterWatts()};
   if (request.is_dry_run) {
-    PreviewCap(ApplyOutageLimit(record.cap, record, cluster_), outcome);
+    co_await PreviewCap(ApplyOutageLimit(record.cap, record, cluster_), outcome);
     if (request.shed_percent) outcome.cap = ApplyOutageLimit(outcome.cap, record, cluster_);
     co_return outcome;
   }
@@ -323,8 +323,8 @@ void CapService::ApplyRecord(std::optional<CapRecord> record) {
   record_changed_.Set();
 }
 
-void CapService::PreviewCap(const PowerCap& cap, CapOutcome& outcome) const {
-  const PowerPlan plan = planner_.policy().PreviewCap(cluster_.observation(), cap);
+Task<> CapService::PreviewCap(PowerCap cap, CapOutcome& outcome) const {
+  const PowerPlan plan = co_await planner_.PreviewCap(cap);
   outcome.watts_after = outcome.watts_before;
   for (const auto& [id, node_plan] : plan.nodes) {
     const NodeEntry& node = cluster_.nodes().at(id);

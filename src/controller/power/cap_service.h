@@ -56,7 +56,7 @@ class CapService {
   // Requires `mutex_`.
   Task<Result<>> CommitRecord(std::optional<CapRecord> record, std::string reason);
   void ApplyRecord(std::optional<CapRecord> record);
-  void PreviewCap(const PowerCap& cap, CapOutcome& outcome) const;
+  Task<> PreviewCap(PowerCap cap, CapOutcome& outcome) const;
   Task<> WaitForCap(std::string source, CapOutcome& outcome);
   const NodeEntry* FindExcessNode() const;
   std::string FindObstacle() const;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -12,6 +15,7 @@
 #include "controller/state/leader_environment.h"
 #include "controller/state/node_lifecycle.h"
 #include "controller/state/trigger.h"
+#include "controller/state/volume_locks.h"
 #include "controller/telemetry/event_log.h"
 #include "metadata/failure_domain.h"
 #include "policy/observation.h"
@@ -115,6 +119,15 @@ struct VolumeEntry {
   const VolumeRecord& record() const { return observation.record; }
 };
 
+using VolumeIdSet = absl::btree_set<VolumeId>;
+
+// In ascending significance.
+enum class VolumeChange : uint8_t {
+  kPlan,         // Its VolumePlan.
+  kObservation,  // Anything in its VolumeEntry.
+  kHomes,        // Its record, its homes or its existence.
+};
+
 // The leader's cache of the metadata and of the nodes' reports. A NodeEntry is never erased. A
 // VolumeEntry can be erased at any suspension.
 class ClusterState {
@@ -135,6 +148,7 @@ class ClusterState {
   const VolumeEntry* FindVolume(VolumeId id) const;
   NodeEntry* FindNode(NodeId id);
   VolumeEntry* FindVolume(VolumeId id);
+  const VolumeEntry* FindVolumeByName(std::string_view name) const;
   // Returns kOff for an unknown disk.
   DiskState GetDiskState(DiskId disk) const;
   // False if the disk has failed or its node is not running.
@@ -151,6 +165,11 @@ class ClusterState {
 
   // Set by every change that calls for a new plan.
   Trigger& changed() { return changed_; }
+  // Returns a set that receives the ID of each volume that has at least `min_change`. The
+  // subscriber removes those that it has handled. Precedes Load.
+  VolumeIdSet& SubscribeToVolumes(VolumeChange min_change = VolumeChange::kObservation);
+  // Must follow every modification of a VolumeEntry outside this class.
+  void MarkVolumeChanged(VolumeId id, VolumeChange change = VolumeChange::kObservation);
   // Incremented when a home is added, completed or dropped.
   uint64_t home_change_count() const { return home_change_count_; }
   // When a node last joined with an emptied or rolled-back log.
@@ -159,8 +178,7 @@ class ClusterState {
   // See IsolationDetector.
   bool is_leader_isolated() const { return is_leader_isolated_; }
   void set_leader_isolated(bool is_isolated) { is_leader_isolated_ = is_isolated; }
-  // Held from deriving a new VolumeRecord until it is committed and applied.
-  Semaphore& placement_mutex() { return placement_mutex_; }
+  VolumeLocks& locks() { return locks_; }
 
   Task<Result<>> RefreshNode(NodeId id);
   // Replaces the cached record by compare-and-swap. Refreshes the cache after kConflict.
@@ -169,11 +187,17 @@ class ClusterState {
   // Repeats SwapNodeRecord with an idempotent `update` until there is no conflict.
   Task<Result<>> UpdateNodeRecord(const NodeEntry& node, std::function<void(NodeRecord&)> update);
 
+  // Commits `records` in one transaction, and applies them. Requires the locks of their volumes.
+  Task<Result<Revision>> WriteVolumeRecords(std::vector<VolumeRecord> records,
+                                            std::vector<Transaction::Comparison> conditions = {});
+  Task<Result<Revision>> WriteVolumeRecord(VolumeRecord record);
+
   // Each applies a committed change to the cache.
   void ApplyVolumeRecord(Stored<VolumeRecord> stored);
   void ApplyEpoch(const EpochRecord& epoch);
   void EraseVolume(VolumeId id);
   Task<Result<>> RefreshVolumeState(VolumeId id);
+  // Afterwards the cache has every state that was committed before the call.
   Task<Result<>> RefreshVolumeStates();
 
  private:
@@ -193,12 +217,15 @@ class ClusterState {
   std::map<NodeId, NodeEntry> nodes_;
   FailureDomainMap domains_;
   std::map<VolumeId, VolumeEntry> volumes_;
+  std::map<std::string, VolumeId, std::less<>> ids_by_name_;
+  std::deque<std::pair<VolumeChange, VolumeIdSet>> subscriptions_;
+  Revision listed_state_revision_ = 0;  // The cache has every VolumeState up to this revision.
   VolumeReport deleted_volume_counters_;
   Trigger changed_;
   uint64_t home_change_count_ = 0;
   std::optional<TimePoint> log_reset_time_;
   bool is_leader_isolated_ = false;
-  Semaphore placement_mutex_{1};
+  VolumeLocks locks_;
 };
 
 }  // namespace spindown

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/config/settings.h"
+#include "policy/tables.h"
 
 namespace spindown {
 namespace {
@@ -13,15 +14,43 @@ namespace {
 constexpr Duration kHistorySaveInterval = 1h;
 constexpr Duration kNewHistorySaveInterval = 2min;
 constexpr size_t kHistoryBatchSize = 32;
+constexpr size_t kHistoryJobSize = 2048;
+constexpr Duration kNewPolicyPlanTimeout = 30s;
+// Model time. Until then the policy has not observed which volumes are in use.
+constexpr Duration kInheritedManagerHoldTime = 15min;
+
+struct PlanDelta {
+  PowerPlan plan;  // Without volumes.
+  // Unset for a volume that the new plan lacks.
+  std::vector<std::pair<VolumeId, std::optional<VolumePlan>>> volumes;
+};
+
+PlanDelta ComputePlanDelta(const PowerPlan& previous, const PowerPlan& plan) {
+  const auto& [nodes, volumes, shed_reserve, cap_obstacle, is_hard_cap_reached, roles] = plan;
+  PlanDelta delta{.plan = {nodes, {}, shed_reserve, cap_obstacle, is_hard_cap_reached, roles}};
+  auto old_entry = previous.volumes.begin();
+  const auto skip_entries_below = [&](uint64_t id) {
+    for (; old_entry != previous.volumes.end() && old_entry->first < id; ++old_entry) {
+      delta.volumes.emplace_back(old_entry->first, std::nullopt);
+    }
+  };
+  for (const auto& [id, volume] : volumes) {
+    skip_entries_below(id);
+    const bool is_known = old_entry != previous.volumes.end() && old_entry->first == id;
+    if (!is_known || (old_entry++)->second != volume) delta.volumes.emplace_back(id, volume);
+  }
+  skip_entries_below(UINT64_MAX);
+  return delta;
+}
 
 }  // namespace
 
-Planner::Planner(Runtime& runtime, Config config, PolicyFactory make_policy, LeaderStore& store,
+Planner::Planner(Runtime& runtime, Config config, Options options, LeaderStore& store,
                  EventLog& events, ClusterState& cluster)
     : runtime_(runtime),
       config_(std::move(config)),
       configured_policy_name_(config_.policy.name),
-      make_policy_(std::move(make_policy)),
+      options_(std::move(options)),
       store_(store),
       events_(events),
       cluster_(cluster) {}
@@ -30,28 +59,82 @@ Task<Result<>> Planner::Load(const LeaderEnvironment& environment) {
   config_ = environment.config();
   std::optional<PolicyRecord> stored;
   if (Result<> loaded = co_await store_.LoadSingleton(stored); !loaded) co_return loaded;
+  std::optional<RolesRecord> roles;
+  if (Result<> loaded = co_await store_.LoadSingleton(roles); !loaded) co_return loaded;
+  plan_->roles = stored_roles_ = roles.value_or(RolesRecord());
+  for (auto& [id, volume] : cluster_.observation().volumes) {
+    volume.manager_hold_end = runtime_.model_clock.GetTime() + kInheritedManagerHoldTime;
+    cluster_.MarkVolumeChanged(id);
+  }
   const bool is_overridden = stored && stored->configured_name == configured_policy_name_;
   Result<> installed = co_await InstallPolicy(is_overridden ? stored->name : policy_name());
   if (installed) tasks_.Spawn(SaveHistoryPeriodically());
   co_return installed;
 }
 
-void Planner::UpdatePlan() {
-  ClusterObservation& observation = cluster_.observation();
-  observation.time = runtime_.model_clock.GetTime();
-  observation.wall_time = runtime_.model_clock.GetWallTime();
-  plan_ = &policy_->UpdatePlan(observation);
-  RecordVolumeEvents();
+Task<> Planner::UpdatePlan() {
+  ++started_plan_count_;
+  const Future<PlanDelta> computed =
+      worker_.StartJob([previous = plan_](PolicyWorker::Context& context) {
+        return ComputePlanDelta(*previous, context.policy->UpdatePlan(context.observation));
+      });
+  PlanDelta delta = co_await computed;
+  delta.plan.volumes.swap(plan_->volumes);
+  *plan_ = std::move(delta.plan);
+  for (auto& [id, plan] : delta.volumes) SetVolumePlan(id, std::move(plan));
+  ++plan_count_;
+  space_.UpdateVolumes();
+  if (plan_->roles != stored_roles_ && role_saves_.empty()) role_saves_.Spawn(SaveRoles());
   planned_.NotifyAll();
+  state_changed_.NotifyAll();
+}
+
+void Planner::SetVolumePlan(VolumeId id, std::optional<VolumePlan> plan) {
+  constexpr std::array kEventTypes = {"volume_active", "volume_reduced", "volume_sleeping"};
+  if (!plan) {
+    plan_->volumes.erase(id);
+    return;
+  }
+  const VolumePlan* const previous = FindVolumePlan(id);
+  if (const VolumeEntry* const volume = cluster_.FindVolume(id)) {
+    cluster_.MarkVolumeChanged(id, VolumeChange::kPlan);
+    if (previous != nullptr && previous->power_state != plan->power_state) {
+      events_.RecordEvent(kEventTypes[std::to_underlying(plan->power_state)], volume->record().name,
+                          plan->reason);
+    }
+  }
+  plan_->volumes[id] = *std::move(plan);
 }
 
 Task<bool> Planner::WaitUntil(std::function<bool()> condition, Duration timeout) {
   const TimePoint deadline = runtime_.clock.GetTime() + timeout;
+  const uint64_t outdated_count = started_plan_count_;
   cluster_.changed().Set();
   while (co_await runtime_.clock.WaitUntil(planned_, deadline)) {
+    if (plan_count_ > outdated_count && condition()) co_return true;
+  }
+  co_return false;
+}
+
+Task<bool> Planner::WaitForState(std::function<bool()> condition, Duration timeout) {
+  const TimePoint deadline = runtime_.clock.GetTime() + timeout;
+  cluster_.changed().Set();
+  while (co_await runtime_.clock.WaitUntil(state_changed_, deadline)) {
     if (condition()) co_return true;
   }
   co_return false;
+}
+
+Future<PowerPlan> Planner::PreviewCap(PowerCap cap) {
+  return worker_.StartJob([cap](PolicyWorker::Context& context) {
+    return context.policy->PreviewCap(context.observation, cap);
+  });
+}
+
+Future<std::vector<HomeMove>> Planner::PlanMoves(std::vector<DiskId> lost_disks) {
+  return worker_.StartJob([disks = std::move(lost_disks)](PolicyWorker::Context& context) {
+    return context.policy->PlanMoves(context.observation, disks);
+  });
 }
 
 Task<Result<>> Planner::SetPolicy(std::string name) {
@@ -64,8 +147,7 @@ Task<Result<>> Planner::SetPolicy(std::string name) {
   if (!saved) co_return ForwardError(saved);
   if (Result<> installed = co_await InstallPolicy(name); !installed) co_return installed;
   events_.RecordEvent("policy_changed", kClusterSubject, fmt::format("the policy is {}", name));
-  UpdatePlan();
-  cluster_.changed().Set();
+  co_await WaitForNextPlan();
   co_return {};
 }
 
@@ -75,9 +157,12 @@ Task<Result<>> Planner::SetConfig(Config config) {
   config.policy.name = policy_name();
   config_ = std::move(config);
   if (Result<> installed = co_await InstallPolicy(policy_name()); !installed) co_return installed;
-  UpdatePlan();
-  cluster_.changed().Set();
+  co_await WaitForNextPlan();
   co_return {};
+}
+
+Task<> Planner::WaitForNextPlan() {
+  co_await WaitUntil([] { return true; }, kNewPolicyPlanTimeout);
 }
 
 Task<> Planner::SaveHistory() {
@@ -85,9 +170,18 @@ Task<> Planner::SaveHistory() {
   co_await SaveCycleBudgets();
 }
 
+Task<> Planner::SaveRoles() {
+  while (plan_->roles != stored_roles_) {
+    stored_roles_ = plan_->roles;
+    const auto saved = co_await store_.Write({.puts = {MakePut("", stored_roles_)}});
+    if (!saved) spdlog::warn("cannot save the log groups: {}", saved.error().message);
+  }
+}
+
 Task<> Planner::SaveCycleBudgets() {
   const Semaphore::Permit permit = co_await budget_mutex_.Acquire();
-  std::vector<CycleBudgetRecord> records = policy_->TakeChangedCycleBudgets();
+  std::vector<CycleBudgetRecord> records = co_await worker_.StartJob(
+      [](PolicyWorker::Context& context) { return context.policy->TakeChangedCycleBudgets(); });
   while (!records.empty()) {
     Transaction batch;
     for (; !records.empty() && batch.puts.size() < kHistoryBatchSize; records.pop_back()) {
@@ -100,20 +194,45 @@ Task<> Planner::SaveCycleBudgets() {
 
 // Returns the highest ID that it has visited.
 Task<VolumeId> Planner::SaveHistoryAfter(VolumeId last_id) {
-  for (;;) {
-    // The mutex keeps the record of a deleted volume from being written again.
-    const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
-    Transaction batch;
-    for (auto volume = cluster_.volumes().upper_bound(last_id);
-         volume != cluster_.volumes().end() && batch.puts.size() < kHistoryBatchSize; ++volume) {
-      last_id = volume->first;
-      const HistoryRecord record{last_id, policy_->SaveHistory(last_id)};
-      if (!record.history.empty()) batch.puts.push_back(MakePut(last_id, record));
+  while (cluster_.volumes().upper_bound(last_id) != cluster_.volumes().end()) {
+    std::vector<HistoryRecord> records =
+        co_await worker_.StartJob([last_id](PolicyWorker::Context& context) {
+          std::vector<HistoryRecord> histories;
+          const auto& volumes = context.observation.volumes;
+          for (auto volume = volumes.upper_bound(last_id);
+               volume != volumes.end() && histories.size() < kHistoryJobSize; ++volume) {
+            histories.push_back({volume->first, context.policy->SaveHistory(volume->first)});
+          }
+          return histories;
+        });
+    if (records.empty()) break;
+    last_id = records.back().id;
+    TaskScope writes;
+    for (std::span remaining(records); !remaining.empty();) {
+      const size_t count = std::min(remaining.size(), kHistoryBatchSize);
+      writes.Spawn(WriteHistories(remaining.first(count)));
+      remaining = remaining.subspan(count);
     }
-    if (batch.puts.empty()) co_return last_id;
-    const Result<Revision> saved = co_await store_.Write(std::move(batch));
-    if (!saved) spdlog::warn("cannot save the policy's history: {}", saved.error().message);
+    co_await writes.Join();
+    if (records.size() < kHistoryJobSize) break;
   }
+  co_return last_id;
+}
+
+Task<> Planner::WriteHistories(std::span<const HistoryRecord> records) {
+  const Semaphore::Permit permit = co_await history_writes_.Acquire();
+  std::vector<VolumeId> ids;
+  for (const HistoryRecord& record : records) ids.push_back(record.id);
+  // The locks keep the record of a deleted volume from being written again.
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolumes(std::move(ids));
+  Transaction batch;
+  for (const HistoryRecord& record : records) {
+    if (record.history.empty() || cluster_.FindVolume(record.id) == nullptr) continue;
+    batch.puts.push_back(MakePut(record.id, record));
+  }
+  if (batch.puts.empty()) co_return;
+  const Result<Revision> saved = co_await store_.Write(std::move(batch));
+  if (!saved) spdlog::warn("cannot save the policy's history: {}", saved.error().message);
 }
 
 const NodePlan* Planner::FindNodePlan(NodeId node) const {
@@ -124,6 +243,11 @@ const NodePlan* Planner::FindNodePlan(NodeId node) const {
 const VolumePlan* Planner::FindVolumePlan(VolumeId volume) const {
   const auto found = plan_->volumes.find(volume);
   return found == plan_->volumes.end() ? nullptr : &found->second;
+}
+
+const std::vector<LogPair>& Planner::GetLogPairs(VolumeId volume) const {
+  const VolumePlan* const plan = FindVolumePlan(volume);
+  return plan == nullptr ? kDefaultValue<std::vector<LogPair>> : plan->log_pairs;
 }
 
 bool Planner::ShouldBePowered(NodeId node) const {
@@ -137,18 +261,27 @@ bool Planner::ShouldSpin(DiskId disk) const {
          !plan->disks[disk.index].directive.idle_timeout;
 }
 
-// Invalidates the plan.
 Task<Result<>> Planner::InstallPolicy(std::string name) {
-  const auto histories = co_await store_.List<HistoryRecord>();
+  auto histories = co_await store_.List<HistoryRecord>();
   if (!histories) co_return ForwardError(histories);
-  const auto budgets = co_await store_.List<CycleBudgetRecord>();
+  auto budgets = co_await store_.List<CycleBudgetRecord>();
   if (!budgets) co_return ForwardError(budgets);
   config_.policy.name = std::move(name);
-  policy_ = make_policy_(config_);
-  for (const auto& stored : *budgets) policy_->RestoreCycleBudget(stored.record);
-  for (const auto& stored : *histories) {
-    policy_->RestoreHistory(stored.record.id, stored.record.history);
-  }
+  const Future<bool> installed = worker_.StartJob(
+      [policy = std::make_shared<std::unique_ptr<PowerPolicy>>(options_.make_policy(config_)),
+       stored_histories = *std::move(histories), stored_budgets = *std::move(budgets),
+       roles = plan_->roles](PolicyWorker::Context& context) {
+        context.policy = std::move(*policy);
+        context.policy->RestoreRoles(roles);
+        for (const auto& stored : stored_budgets) context.policy->RestoreCycleBudget(stored.record);
+        for (const auto& stored : stored_histories) {
+          context.policy->RestoreHistory(stored.record.id, stored.record.history);
+        }
+        return true;
+      });
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
+  co_await space_.SetPlacer(options_.make_placer(config_));
+  co_await installed;
   co_return {};
 }
 
@@ -160,20 +293,6 @@ Task<> Planner::SaveHistoryPeriodically() {
     last_saved_id =
         co_await SaveHistoryAfter(elapsed % kHistorySaveInterval == 0s ? 0 : last_saved_id);
     co_await SaveCycleBudgets();
-  }
-}
-
-void Planner::RecordVolumeEvents() {
-  constexpr std::array kEventTypes = {"volume_active", "volume_reduced", "volume_sleeping"};
-  for (const auto& [id, plan] : plan_->volumes) {
-    VolumePowerState& state = volume_states_.try_emplace(id, plan.power_state).first->second;
-    if (std::exchange(state, plan.power_state) == plan.power_state) continue;
-    events_.RecordEvent(kEventTypes[std::to_underlying(state)],
-                        cluster_.volumes().at(id).record().name, plan.reason);
-  }
-  if (volume_states_.size() > plan_->volumes.size()) {
-    std::erase_if(volume_states_,
-                  [&](const auto& entry) { return !plan_->volumes.contains(entry.first); });
   }
 }
 

@@ -11,7 +11,11 @@ class Trigger {
   void Set() {
     is_set_ = true;
     queue_.NotifyAll();
+    if (follower_ != nullptr) follower_->Set();
   }
+  bool is_set() const { return is_set_; }
+  // Each later Set also sets `follower`, which lets a second task wait. Null ends that.
+  void set_follower(Trigger* follower) { follower_ = follower; }
 
   Task<> WaitUntil(Clock& clock, TimePoint deadline = TimePoint::max()) {
     if (!is_set_) co_await clock.WaitUntil(queue_, deadline);
@@ -20,6 +24,7 @@ class Trigger {
 
  private:
   bool is_set_ = false;
+  Trigger* follower_ = nullptr;
   WaitQueue queue_;
 };
 

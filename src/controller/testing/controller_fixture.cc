@@ -19,7 +19,14 @@ ControllerFixture::ControllerProcess::ControllerProcess(ControllerFixture& fixtu
                       [&fixture](const Config& /*config*/) {
                         return std::make_unique<ScriptedPolicy>(fixture.script);
                       },
-                  .host_boot_time = fixture.host_boot_time}) {}
+                  .host_boot_time = fixture.host_boot_time,
+                  .make_placer =
+                      [](const Config& /*config*/) { return std::make_unique<ScriptedPlacer>(); },
+                  .run_job =
+                      [this, &fixture](std::function<void()> job) {
+                        return RunJobWithDelay(process.clock(), fixture.job_duration,
+                                               std::move(job));
+                      }}) {}
 
 ControllerFixture::ControllerFixture() {
   spdlog::set_level(spdlog::level::err);

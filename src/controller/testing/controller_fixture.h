@@ -61,6 +61,7 @@ class ControllerFixture : public testing::Test, public BmcClient {
 
   Config config;
   std::optional<WallTime> host_boot_time;  // Of the controllers that start later.
+  Duration job_duration{};                 // Of each call of the policy.
   PolicyScript script;
   VirtualWorld world;
   MemoryMetadataServer metadata{world};

@@ -12,12 +12,10 @@ PowerPlan ScriptedPolicy::PreviewCap(const ClusterObservation& cluster, const Po
   return MakePlan(cluster, cap);
 }
 
-RunPlacer ScriptedPolicy::MakeRunPlacer(const ClusterObservation& /*cluster*/) {
-  return [](const VolumeRecord& volume) -> Result<std::vector<RunPlacement>> {
-    if (volume.size > kTiB) return MakeError(ErrorCode::kNoSpace, "the size exceeds 1T");
-    const uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end();
-    return std::vector<RunPlacement>{{{offset, volume.size - offset}, {{1, 0}, {2, 0}}}};
-  };
+Result<std::vector<RunPlacement>> ScriptedPlacer::PlaceRuns(const VolumeRecord& volume) {
+  if (volume.size > kTiB) return MakeError(ErrorCode::kNoSpace, "the size exceeds 1T");
+  const uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end();
+  return std::vector<RunPlacement>{{{offset, volume.size - offset}, {{1, 0}, {2, 0}}}};
 }
 
 std::vector<HomeMove> ScriptedPolicy::PlanMoves(const ClusterObservation& cluster,

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "policy/power_policy.h"
+#include "policy/placement/placer.h"
 
 namespace spindown {
 
@@ -21,15 +21,24 @@ struct PolicyScript {
   std::map<VolumeId, std::string> histories;
 };
 
-// Places every run on disk 0 of n01 and n02, and moves lost or evacuated homes to n03. A volume
-// sleeps only on command, and disks spin while any volume is awake.
+// Places every run on disk 0 of n01 and n02.
+class ScriptedPlacer final : public Placer {
+ public:
+  void UpdateNodes(const ClusterObservation& /*cluster*/, const PowerPlan& /*plan*/) override {}
+  void SetVolume(const VolumeRecord& /*record*/, const VolumeState& /*state*/) override {}
+  void EraseVolume(VolumeId /*id*/) override {}
+  Result<std::vector<RunPlacement>> PlaceRuns(const VolumeRecord& volume) override;
+  uint64_t GetUsedSize(DiskId /*disk*/) const override { return 0; }
+};
+
+// Moves lost or evacuated homes to n03. A volume sleeps only on command, and disks spin while any
+// volume is awake.
 class ScriptedPolicy final : public PowerPolicy {
  public:
   explicit ScriptedPolicy(PolicyScript& script) : script_(script) {}
 
   const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override;
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override;
-  RunPlacer MakeRunPlacer(const ClusterObservation& cluster) override;
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override;
   std::string SaveHistory(VolumeId volume) const override { return script_.histories[volume]; }

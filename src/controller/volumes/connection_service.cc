@@ -59,7 +59,7 @@ Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
 }
 
 Task<Result<uint64_t>> ConnectionService::ReplaceFenceToken(VolumeId id) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   VolumeRecord record = (*volume)->record();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/volumes/manager_router.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 // A recovery that takes longer waits for a server, and no longer counts against the limit.
 constexpr Duration kRecoverySlotTimeout = 2s;
 constexpr Duration kRetryDelay = 250ms;
+// A failover waits this long for a plan that knows of the failure, which chooses a better node.
+constexpr Duration kPlanTimeout = 200ms;
+// Model time. A second move right after a failover would interrupt the volume again.
+constexpr Duration kUnplannedManagerHoldTime = 2min;
 constexpr uint32_t kMaxStopCount = 6;
 constexpr Duration kHistoryRetention = 1min;
 // Model time. A node that failed from overload would fail again if its managers returned at once.
@@ -37,11 +42,14 @@ std::vector<StreamProgress> GetOpenStreams(const VolumeEntry& volume) {
 
 }  // namespace
 
-void ManagerAssigner::ApplyPlan() {
+void ManagerAssigner::AssignManagers() {
   if (!commits_.empty()) return;
-  std::erase_if(recent_assignments_, [&](const auto& entry) {
-    return environment_.GetTime() - entry.second.time > kHistoryRetention;
-  });
+  if (environment_.GetTime() >= history_prune_time_) {
+    history_prune_time_ = environment_.GetTime() + 1s;
+    std::erase_if(recent_assignments_, [&](const auto& entry) {
+      return environment_.GetTime() - entry.second.time > kHistoryRetention;
+    });
+  }
   std::vector<Assignment> assignments = SelectAssignments();
   if (!assignments.empty()) {
     commits_.Spawn(CommitAssignments(std::move(assignments)));
@@ -80,6 +88,11 @@ std::string_view ManagerAssigner::AdmitHandover(const VolumeEntry& volume, NodeI
 
 bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
                                           const NodeEntry& target) const {
+  const auto recent = recent_assignments_.find(volume.id());
+  if (recent != recent_assignments_.end() &&
+      planner_.plan_count() <= recent->second.started_plan_count) {
+    return true;
+  }
   if (WouldHandoverStallWrites(volume)) return true;
   return planner_.ShouldBePowered(volume.epoch.manager) &&
          target.lifecycle.rejoin_time() >
@@ -98,54 +111,129 @@ bool ManagerAssigner::WouldHandoverStallWrites(const VolumeEntry& volume) const 
   const auto is_stream_ready = [&](const StreamRecord& stream) {
     return !stream.end_index && is_pair_ready({stream.members[0].disk, stream.members[1].disk});
   };
-  const std::vector<LogPair>& pairs = planner_.plan().volumes.at(volume.id()).log_pairs;
+  const std::vector<LogPair>& pairs = planner_.GetLogPairs(volume.id());
   return cluster_.IsServing(volume) && std::ranges::none_of(pairs, is_pair_ready) &&
          std::ranges::any_of(pairs, is_pair_starting) &&
          std::ranges::any_of(volume.observation.state.streams, is_stream_ready);
 }
 
-size_t ManagerAssigner::CountRecoveries() const {
-  return std::ranges::count_if(recent_assignments_, [&](const auto& entry) {
-    if (environment_.GetTime() - entry.second.time >= kRecoverySlotTimeout) return false;
-    const VolumeEntry* const volume = cluster_.FindVolume(entry.first);
-    return volume != nullptr && volume->observation.report.phase == ManagerPhase::kRecovering;
+size_t ManagerAssigner::CountRecoveries() {
+  std::erase_if(recoveries_, [&](const auto& entry) {
+    const VolumeEntry* const volume = cluster_.FindVolume(entry.second);
+    return environment_.GetTime() - entry.first >= kRecoverySlotTimeout || volume == nullptr ||
+           volume->observation.report.phase != ManagerPhase::kRecovering;
   });
+  return recoveries_.size();
+}
+
+// The failure or restart of a node, and a broken link, change no volume.
+void ManagerAssigner::UpdatePendingVolumes() {
+  std::vector<std::pair<bool, BootId>> boots;
+  boots.reserve(cluster_.nodes().size());
+  for (const auto& [id, node] : cluster_.nodes()) {
+    boots.emplace_back(node.is_running() || node.manager_count == 0,
+                       node.manager_count == 0 ? 0 : node.record().boot_id);
+  }
+  const bool has_link_reports = !links_.reports().empty();
+  const bool are_routes_due =
+      std::exchange(routed_plan_count_, planner_.plan_count()) != planner_.plan_count() &&
+      (std::exchange(had_link_reports_, has_link_reports) || has_link_reports);
+  if (boots == running_boots_ && !are_routes_due) return;
+  running_boots_ = std::move(boots);
+  for (const auto& [id, volume] : cluster_.volumes()) {
+    if (are_routes_due || !cluster_.HasRunningManager(volume)) pending_volumes_.insert(id);
+  }
 }
 
 std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
-  std::vector<Assignment> assignments;
-  has_deferred_assignments_ = false;
-  ManagerRouter router(cluster_, planner_, links_);
-  for (const auto& [id, volume] : cluster_.volumes()) {
-    if (!volume.record().adopted_homes.empty()) continue;
-    const NodeId target_id = router.SelectManager(volume, planner_.plan().volumes.at(id).manager);
-    const bool is_manager_healthy = cluster_.HasRunningManager(volume) &&
-                                    volume.observation.report.phase != ManagerPhase::kStopped;
-    if (is_manager_healthy && target_id == volume.epoch.manager) continue;
-    const NodeEntry* const target = cluster_.FindNode(target_id);
-    if (target == nullptr || target->power_state() != NodePowerState::kOn) continue;
-    if (!target->is_known_to_peers) continue;
-    const bool is_cut_off = router.CountUnreachableDependencies(volume, volume.epoch.manager) >
-                            router.CountUnreachableDependencies(volume, target_id);
-    if (is_manager_healthy && !is_cut_off && IsHandoverPremature(volume, *target)) continue;
-    has_deferred_assignments_ = true;
-    const std::string_view failover_cause = is_manager_healthy && is_cut_off
-                                                ? "a link of the previous node is broken"
-                                                : FindFailoverCause(volume);
-    const bool is_failover = !failover_cause.empty();
-    const std::string_view cause = is_failover ? failover_cause : AdmitHandover(volume, target_id);
-    if (cause.empty()) continue;
-    assignments.push_back(
-        {.epoch = {id, volume.epoch.epoch + 1, target_id, target->record().boot_id,
-                   target->record().address, GetOpenStreams(volume)},
-         .is_failover = is_failover,
-         .cause = cause});
-  }
-  if (assignments.empty()) return assignments;
-  std::ranges::stable_partition(assignments, &Assignment::is_failover);
+  UpdatePendingVolumes();
   const size_t limit = environment_.config().controller.max_concurrent_recoveries;
-  assignments.resize(std::min(assignments.size(), limit - std::min(limit, CountRecoveries())));
-  return assignments;
+  const size_t slot_count = limit - std::min(limit, CountRecoveries());
+  has_deferred_assignments_ = slot_count == 0 && !pending_volumes_.empty();
+  if (slot_count == 0) return {};
+  ManagerRouter router(cluster_, planner_, links_);
+  Round round{router};
+  size_t failover_count = 0;
+  for (auto id = pending_volumes_.begin();
+       id != pending_volumes_.end() && failover_count < slot_count;) {
+    const VolumeEntry* const volume = cluster_.FindVolume(*id);
+    const size_t previous_count = round.assignments.size();
+    id = volume != nullptr && SelectAssignment(*volume, round) ? std::next(id)
+                                                               : pending_volumes_.erase(id);
+    if (round.assignments.size() > previous_count && round.assignments.back().is_failover) {
+      ++failover_count;
+    }
+  }
+  std::ranges::stable_partition(round.assignments, &Assignment::is_failover);
+  round.assignments.resize(std::min(round.assignments.size(), slot_count));
+  return std::move(round.assignments);
+}
+
+bool ManagerAssigner::IsManagerHealthy(const VolumeEntry& volume) const {
+  return cluster_.HasRunningManager(volume) &&
+         volume.observation.report.phase != ManagerPhase::kStopped;
+}
+
+// True if the plan still names the failed node of the manager, kPlanTimeout after that failure.
+bool ManagerAssigner::IsPlanLate(const VolumeEntry& volume) const {
+  const NodeEntry* const node = cluster_.FindNode(volume.epoch.manager);
+  return node != nullptr && !node->is_running() &&
+         environment_.GetTime() - node->lifecycle.state_change_time() >= kPlanTimeout;
+}
+
+// Returns 0 if no node qualifies. One without managers may belong to the shed reserve.
+NodeId ManagerAssigner::SelectUnplannedManager(Round& round) const {
+  std::optional<std::tuple<bool, uint32_t, NodeId>> best;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (node.power_state() != NodePowerState::kOn || !node.is_known_to_peers ||
+        node.observation.is_partitioned || node.record().is_evacuating ||
+        IsStopExpected(node.record()) || !planner_.ShouldBePowered(id)) {
+      continue;
+    }
+    const bool is_core = std::ranges::binary_search(planner_.plan().roles.core_nodes, id);
+    const std::tuple rank(!is_core, node.manager_count + round.added_counts[id], id);
+    if (!best || rank < *best) best = rank;
+  }
+  if (!best) return 0;
+  ++round.added_counts[std::get<2>(*best)];
+  return std::get<2>(*best);
+}
+
+bool ManagerAssigner::SelectAssignment(const VolumeEntry& volume, Round& round) {
+  const VolumePlan* const plan = planner_.FindVolumePlan(volume.id());
+  // The end of the adoption, and the first plan, each change the volume.
+  if (!volume.record().adopted_homes.empty() || plan == nullptr) return false;
+  const bool is_manager_healthy = IsManagerHealthy(volume);
+  NodeId planned_id = plan->manager;
+  bool is_unplanned = false;
+  if (const NodeEntry* const planned = cluster_.FindNode(planned_id);
+      !is_manager_healthy && planned != nullptr && !planned->is_running()) {
+    has_deferred_assignments_ = true;
+    is_unplanned = IsPlanLate(volume);
+    if (is_unplanned) planned_id = SelectUnplannedManager(round);
+  }
+  const NodeId target_id = round.router.SelectManager(volume, planned_id);
+  if (is_manager_healthy && target_id == volume.epoch.manager) return false;
+  const NodeEntry* const target = cluster_.FindNode(target_id);
+  if (target == nullptr || target->power_state() != NodePowerState::kOn) return true;
+  if (!target->is_known_to_peers) return true;
+  const bool is_cut_off = round.router.CountUnreachableDependencies(volume, volume.epoch.manager) >
+                          round.router.CountUnreachableDependencies(volume, target_id);
+  if (is_manager_healthy && !is_cut_off && IsHandoverPremature(volume, *target)) return true;
+  has_deferred_assignments_ = true;
+  const std::string_view failover_cause = is_manager_healthy && is_cut_off
+                                              ? "a link of the previous node is broken"
+                                              : FindFailoverCause(volume);
+  const bool is_failover = !failover_cause.empty();
+  const std::string_view cause = is_failover ? failover_cause : AdmitHandover(volume, target_id);
+  if (cause.empty()) return true;
+  round.assignments.push_back(
+      {.epoch = {volume.id(), volume.epoch.epoch + 1, target_id, target->record().boot_id,
+                 target->record().address, GetOpenStreams(volume)},
+       .is_failover = is_failover,
+       .cause = cause,
+       .is_unplanned = is_unplanned});
+  return true;
 }
 
 Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
@@ -180,9 +268,17 @@ Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assign
 }
 
 void ManagerAssigner::RecordAssignment(const Assignment& assignment) {
-  const VolumeEntry& volume = cluster_.volumes().at(assignment.epoch.id);
+  VolumeEntry& volume = *cluster_.FindVolume(assignment.epoch.id);
   AssignmentHistory& history = recent_assignments_[volume.id()];
   history.time = environment_.GetTime();
+  history.started_plan_count = planner_.started_plan_count();
+  recoveries_.emplace_back(history.time, volume.id());
+  volume.observation.manager_hold_end = TimePoint::min();
+  if (assignment.is_unplanned) {
+    environment_.probes().RecordHit("controller.failover_without_plan");
+    volume.observation.manager_hold_end =
+        environment_.model_clock().GetTime() + kUnplannedManagerHoldTime;
+  }
   if (volume.observation.report.phase == ManagerPhase::kStopped) {
     environment_.probes().RecordHit("controller.stopped_manager_replaced");
     history.stop_count = std::min(history.stop_count + 1, kMaxStopCount);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 #include <string_view>
@@ -15,8 +16,11 @@
 
 namespace spindown {
 
+class ManagerRouter;
+
 // Moves each volume's manager to the planned node by writing a new EpochRecord, in batches. It
-// bounds the number of concurrent recoveries and the rate of handovers.
+// bounds the number of concurrent recoveries and the rate of handovers. A failover whose plan is
+// late goes to the running node with the fewest managers.
 class ManagerAssigner {
  public:
   ManagerAssigner(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
@@ -30,7 +34,8 @@ class ManagerAssigner {
         limits_(limits),
         links_(links) {}
 
-  void ApplyPlan();
+  // Visits the volumes that have changed or still wait, and all only after a change of a node.
+  void AssignManagers();
   // Held while epochs are written. Deleting a volume takes it, so that no epoch outlives a volume.
   Semaphore& epoch_mutex() { return epoch_mutex_; }
 
@@ -39,10 +44,18 @@ class ManagerAssigner {
     EpochRecord epoch;
     bool is_failover = false;
     std::string_view cause;
+    bool is_unplanned = false;
   };
   struct AssignmentHistory {
     TimePoint time;
     uint32_t stop_count = 0;  // Consecutive epochs whose manager stopped soon after its start.
+    uint64_t started_plan_count = 0;  // These plans do not know of the assignment.
+  };
+  // The state of one call of SelectAssignments.
+  struct Round {
+    ManagerRouter& router;
+    std::vector<Assignment> assignments;
+    std::map<NodeId, uint32_t> added_counts;  // Of the unplanned assignments.
   };
 
   // Both return an empty cause if the volume keeps its epoch.
@@ -50,8 +63,14 @@ class ManagerAssigner {
   std::string_view AdmitHandover(const VolumeEntry& volume, NodeId target);
   bool IsHandoverPremature(const VolumeEntry& volume, const NodeEntry& target) const;
   bool WouldHandoverStallWrites(const VolumeEntry& volume) const;
-  size_t CountRecoveries() const;
+  size_t CountRecoveries();
+  void UpdatePendingVolumes();
   std::vector<Assignment> SelectAssignments();
+  bool IsManagerHealthy(const VolumeEntry& volume) const;
+  bool IsPlanLate(const VolumeEntry& volume) const;
+  NodeId SelectUnplannedManager(Round& round) const;
+  // Returns false if the volume has the manager that it should have.
+  bool SelectAssignment(const VolumeEntry& volume, Round& round);
   Task<> CommitAssignments(std::vector<Assignment> assignments);
   Transaction BuildTransaction(std::span<const Assignment> assignments) const;
   void RecordAssignment(const Assignment& assignment);
@@ -64,7 +83,14 @@ class ManagerAssigner {
   const Planner& planner_;
   const PowerLimits& limits_;
   const LinkTable& links_;
+  // Includes every volume that needs a new epoch.
+  VolumeIdSet& pending_volumes_ = cluster_.SubscribeToVolumes(VolumeChange::kPlan);
+  std::vector<std::pair<bool, BootId>> running_boots_;  // Of each node, at the previous call.
+  bool had_link_reports_ = false;
+  uint64_t routed_plan_count_ = 0;
   std::map<VolumeId, AssignmentHistory> recent_assignments_;
+  TimePoint history_prune_time_;
+  std::deque<std::pair<TimePoint, VolumeId>> recoveries_;  // By start time.
   TimePoint handover_window_end_;
   uint32_t window_handover_count_ = 0;
   bool has_deferred_assignments_ = false;

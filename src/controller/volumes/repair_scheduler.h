@@ -19,10 +19,9 @@ namespace spindown {
 // copy the data.
 class RepairScheduler {
  public:
-  RepairScheduler(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
-                  ClusterState& cluster, Planner& planner, const PowerLimits& limits)
+  RepairScheduler(const LeaderEnvironment& environment, EventLog& events, ClusterState& cluster,
+                  Planner& planner, const PowerLimits& limits)
       : environment_(environment),
-        store_(store),
         events_(events),
         cluster_(cluster),
         planner_(planner),
@@ -36,16 +35,22 @@ class RepairScheduler {
     // Stays set while the partition lasts, or the relief of the logs would revert the repair.
     bool has_pinned_logs = false;
   };
+  // The state from before a call of PowerPolicy::PlanMoves.
+  struct Baseline {
+    uint64_t placement_count = 0;
+    std::set<DiskId> leaving_disks;
+  };
 
   void UpdatePartitions();
   bool IsNodeLost(const NodeEntry& node) const;
   std::vector<DiskId> FindLostDisks() const;
   Task<> PlanMoves();
+  bool IsTargetTaken(DiskId target, const Baseline& baseline,
+                     SpaceAllocator::Reservation& reservation) const;
   // Requires moves of one volume.
-  Task<> CommitMoves(std::span<const HomeMove> moves);
+  Task<> CommitMoves(std::span<const HomeMove> moves, const Baseline& baseline);
 
   const LeaderEnvironment& environment_;
-  LeaderStore& store_;
   EventLog& events_;
   ClusterState& cluster_;
   Planner& planner_;

@@ -5,7 +5,7 @@
 #include "base/result.h"
 #include "controller/state/cluster_state.h"
 #include "metadata/schema.h"
-#include "policy/power_policy.h"
+#include "policy/placement/placer.h"
 
 namespace spindown {
 

@@ -40,21 +40,33 @@ Task<Result<>> SleepService::Load() {
     const Duration age = std::max<Duration>(environment_.clock().GetWallTime() - command.time, 0s);
     if (age > kCommandRetention || !cluster_.volumes().contains(command.id)) continue;
     const Duration model_age = FromSeconds(ToSeconds(age) * environment_.config().time_scale);
-    cluster_.FindVolume(command.id)->observation.command = {
-        command.should_sleep, environment_.model_clock().GetTime() - model_age};
+    ApplyCommand(*cluster_.FindVolume(command.id),
+                 {command.should_sleep, environment_.model_clock().GetTime() - model_age});
   }
   co_return {};
 }
 
 // A later leader must not obey a sleep command that a read has ended.
 void SleepService::ApplyPlan() {
-  for (auto& [id, volume] : cluster_.observation().volumes) {
-    if (volume.command && volume.command->should_sleep &&
-        planner_.plan().volumes.at(id).power_state != VolumePowerState::kSleeping) {
-      volume.command.reset();
-      tasks_.Spawn(DeleteCommand(id));
-    }
+  if (planner_.plan_count() <= uninformed_plan_count_) return;
+  for (const VolumeId id : commanded_volumes_.ListVolumes()) {
+    const VolumePlan* const plan = planner_.FindVolumePlan(id);
+    if (plan == nullptr || plan->power_state == VolumePowerState::kSleeping) continue;
+    cluster_.FindVolume(id)->observation.command.reset();
+    cluster_.MarkVolumeChanged(id);
+    tasks_.Spawn(DeleteCommand(id));
   }
+}
+
+bool SleepService::HasSleepCommand(const VolumeEntry& volume) {
+  return volume.observation.command && volume.observation.command->should_sleep;
+}
+
+void SleepService::ApplyCommand(VolumeEntry& volume, VolumeCommand command) {
+  volume.observation.command = command;
+  uninformed_plan_count_ = planner_.started_plan_count();
+  cluster_.MarkVolumeChanged(volume.id());
+  cluster_.changed().Set();
 }
 
 Task<Result<>> SleepService::SleepVolume(VolumeId id) {
@@ -109,8 +121,7 @@ Task<> SleepService::ReclaimEarlierWrites(VolumeId id) {
     if (volume == nullptr || !CanFinishReclaim(cluster_, volume->observation.report, elapsed)) {
       co_return;
     }
-    volume->observation.command = {.should_sleep = false, .time = start_time};
-    cluster_.changed().Set();
+    ApplyCommand(*volume, {.should_sleep = false, .time = start_time});
     co_await environment_.clock().SleepFor(kReclaimPollInterval);
   }
 }
@@ -122,19 +133,18 @@ Task<> SleepService::CollectManagerReport(const VolumeEntry& volume) {
 }
 
 Task<Result<>> SleepService::SetCommand(VolumeId id, bool should_sleep) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   const CommandRecord record{id, should_sleep, environment_.clock().GetWallTime()};
   const Result<Revision> saved = co_await store_.Write({.puts = {MakePut(id, record)}});
   if (!saved) co_return ForwardError(saved);
-  (*volume)->observation.command = {should_sleep, environment_.model_clock().GetTime()};
-  cluster_.changed().Set();
+  ApplyCommand(**volume, {should_sleep, environment_.model_clock().GetTime()});
   co_return {};
 }
 
 Task<> SleepService::DeleteCommand(VolumeId id) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
   const auto deleted = co_await store_.Write({.deletes = {MakeKey<CommandRecord>(id)}});
   if (!deleted) {
     spdlog::warn("cannot delete the command of volume {}: {}", id, deleted.error().message);
@@ -143,7 +153,7 @@ Task<> SleepService::DeleteCommand(VolumeId id) {
 
 // Until then, a write can still go to the log of a home disk.
 bool SleepService::UsesOnlyPlannedLogs(const VolumeEntry& volume) const {
-  const std::vector<LogPair>& pairs = planner_.plan().volumes.at(volume.id()).log_pairs;
+  const std::vector<LogPair>& pairs = planner_.GetLogPairs(volume.id());
   return std::ranges::all_of(volume.observation.state.streams, [&](const StreamRecord& stream) {
     return stream.end_index ||
            std::ranges::any_of(pairs, [&](const LogPair& pair) { return stream.IsOnPair(pair); });

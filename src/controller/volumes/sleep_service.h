@@ -8,6 +8,7 @@
 #include "controller/state/leader_environment.h"
 #include "controller/state/leader_view.h"
 #include "controller/state/planner.h"
+#include "controller/state/volume_filter.h"
 
 namespace spindown {
 
@@ -29,6 +30,8 @@ class SleepService {
   Task<Result<>> WakeVolume(VolumeId id);
 
  private:
+  static bool HasSleepCommand(const VolumeEntry& volume);
+  void ApplyCommand(VolumeEntry& volume, VolumeCommand command);
   Task<> ReclaimEarlierWrites(VolumeId id);
   Task<> CollectManagerReport(const VolumeEntry& volume);
   Task<Result<>> SetCommand(VolumeId id, bool should_sleep);
@@ -42,6 +45,8 @@ class SleepService {
   Planner& planner_;
   const LeaderView& view_;
   HeartbeatService& heartbeats_;
+  VolumeFilter commanded_volumes_{cluster_, HasSleepCommand};
+  uint64_t uninformed_plan_count_ = 0;  // These plans have started before the latest command.
   TaskScope tasks_;
 };
 

@@ -42,10 +42,19 @@ bool HasAbandonedCut(const VolumeEntry& volume) {
   return volume.observation.report.snapshots.cut_revision == volume.record_revision;
 }
 
+bool HasEndedStep(const VolumeEntry& volume) {
+  return HasAbandonedCut(volume) || IsRevertComplete(volume) || IsCloneComplete(volume);
+}
+
 bool NeedsLargerStore(const VolumeEntry& volume) {
   const uint64_t size = volume.observation.report.snapshots.requested_store_size;
   return size > 0 && size > volume.record().GetPlacedSize(kSnapshotStoreOffset) &&
          volume.observation.report.record_revision == volume.record_revision;
+}
+
+std::unexpected<Error> MakeOversizedCutError(const Error& cause) {
+  return MakeError(ErrorCode::kLimitExceeded, "no snapshot was created; name fewer volumes: {}",
+                   cause.message);
 }
 
 Result<> ValidateNames(const std::vector<SnapshotName>& names) {
@@ -89,17 +98,16 @@ Task<Result<>> SnapshotService::CreateSnapshots(std::vector<SnapshotName> names)
 
 Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& names,
                                            Duration hold_timeout) {
-  // The mutex keeps the records unchanged, and the volumes from being deleted.
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  std::vector<std::string> volume_names;
+  for (const SnapshotName& name : names) volume_names.push_back(name.volume_name);
+  const VolumeLocks::Guard guard = co_await LockVolumesByName(cluster_, std::move(volume_names));
   std::vector<const VolumeEntry*> volumes;
   for (const SnapshotName& name : names) {
     const Result<const VolumeEntry*> volume = CheckNewSnapshot(cluster_, name);
     if (!volume) co_return ForwardError(volume);
     volumes.push_back(*volume);
   }
-  for (const VolumeEntry* const volume : volumes) {
-    if (Result<> added = co_await AddStore(volume->record()); !added) co_return added;
-  }
+  if (Result<> added = co_await AddStores(volumes); !added) co_return added;
   const Result<Cut> cut = co_await CutVolumes(environment_, store_, volumes,
                                               DrawId(environment_.random()), hold_timeout);
   if (!cut) co_return ForwardError(cut);
@@ -110,11 +118,9 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
     record.snapshots.push_back(
         {names[index].snapshot_name, cut->versions[index], record.size, time});
   }
-  const Result<> written = co_await WriteRecords(std::move(records), cut->conditions);
-  if (HasError(written, ErrorCode::kLimitExceeded)) {
-    co_return MakeError(ErrorCode::kLimitExceeded,
-                        "no snapshot was created; name fewer volumes: {}", written.error().message);
-  }
+  const auto written = co_await cluster_.WriteVolumeRecords(std::move(records), cut->conditions);
+  if (HasError(written, ErrorCode::kLimitExceeded))
+    co_return MakeOversizedCutError(written.error());
   if (!written) co_return MakeError(ErrorCode::kUnavailable, "{}", written.error().message);
   for (const SnapshotName& name : names) {
     events_.RecordEvent("snapshot_created", name.volume_name, name.Format());
@@ -122,27 +128,39 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
   co_return {};
 }
 
-Task<Result<>> SnapshotService::AddStore(VolumeRecord record) {
-  if (record.GetPlacedSize(kSnapshotStoreOffset) > 0) co_return {};
-  if (record.snapshot_unit_size == 0) {
-    record.snapshot_unit_size =
-        SelectSnapshotUnitSize(record, environment_.config().disk.extent_size);
+Task<Result<>> SnapshotService::AddStores(std::span<const VolumeEntry* const> volumes) {
+  SpaceAllocator::Reservation reservation(planner_.space());
+  std::vector<VolumeRecord> records;
+  for (const VolumeEntry* const volume : volumes) {
+    if (volume->record().GetPlacedSize(kSnapshotStoreOffset) > 0) continue;
+    VolumeRecord& record = records.emplace_back(volume->record());
+    if (record.snapshot_unit_size == 0) {
+      record.snapshot_unit_size =
+          SelectSnapshotUnitSize(record, environment_.config().disk.extent_size);
+    }
+    const uint64_t size =
+        std::max(record.size / kStoreDivisor, std::min(record.size, kMinStoreSize));
+    if (const Result<> enlarged = EnlargeStore(record, size, reservation); !enlarged) {
+      co_return MakeError(enlarged.error().code, "the snapshot store of volume {}: {}", record.name,
+                          enlarged.error().message);
+    }
   }
-  const uint64_t size = std::max(record.size / kStoreDivisor, std::min(record.size, kMinStoreSize));
-  if (const Result<> enlarged = EnlargeStore(record, size); !enlarged) {
-    co_return MakeError(enlarged.error().code, "the snapshot store of volume {}: {}", record.name,
-                        enlarged.error().message);
-  }
-  co_return co_await WriteRecords({std::move(record)});
+  if (records.empty()) co_return {};
+  const auto written = co_await cluster_.WriteVolumeRecords(std::move(records));
+  if (HasError(written, ErrorCode::kLimitExceeded))
+    co_return MakeOversizedCutError(written.error());
+  if (!written) co_return ForwardError(written);
+  co_return {};
 }
 
-Result<> SnapshotService::EnlargeStore(VolumeRecord& record, uint64_t store_size) const {
+Result<> SnapshotService::EnlargeStore(VolumeRecord& record, uint64_t store_size,
+                                       SpaceAllocator::Reservation& reservation) const {
   const uint64_t placed_size = record.GetPlacedSize(kSnapshotStoreOffset);
   Result<> extended;
   for (uint64_t divisor = 1; divisor <= kMaxGrowthDivisor; divisor *= 4) {
     extended = ExtendRuns(record, kSnapshotStoreOffset,
                           placed_size + DivideRoundingUp(store_size - placed_size, divisor),
-                          planner_.policy().MakeRunPlacer(cluster_.observation()));
+                          reservation.GetRunPlacer());
     if (extended) return {};
   }
   uint64_t home_capacity = 0;
@@ -152,17 +170,17 @@ Result<> SnapshotService::EnlargeStore(VolumeRecord& record, uint64_t store_size
   const uint64_t length =
       AlignUp(std::min(store_size - placed_size, (home_capacity / kMaxGrowthDivisor) + 1),
               environment_.config().disk.extent_size);
-  return placed_size > 0 && ExtendStoreInPlace(record, length, cluster_) ? Result<>() : extended;
-}
-
-Task<Result<>> SnapshotService::WriteRecords(std::vector<VolumeRecord> records,
-                                             std::vector<Transaction::Comparison> conditions) {
-  Transaction transaction{.comparisons = std::move(conditions)};
-  for (const VolumeRecord& record : records) transaction.puts.push_back(MakePut(record.id, record));
-  const Result<Revision> revision = co_await store_.Write(std::move(transaction));
-  if (!revision) co_return ForwardError(revision);
-  for (VolumeRecord& record : records) cluster_.ApplyVolumeRecord({std::move(record), *revision});
-  co_return {};
+  VolumeRecord enlarged = record;
+  if (placed_size == 0 || !ExtendStoreInPlace(enlarged, length, cluster_)) return extended;
+  // ExtendStoreInPlace has counted only the committed records.
+  const auto is_taken = [&](DiskId disk) {
+    return reservation.GetUsedSize(disk) + length >
+           cluster_.nodes().at(disk.node).record().home_capacity;
+  };
+  if (std::ranges::any_of(enlarged.runs.back().disks, is_taken)) return extended;
+  record = std::move(enlarged);
+  reservation.ReserveRecord(cluster_.volumes().at(record.id), record);
+  return {};
 }
 
 Task<Result<>> SnapshotService::AwaitManager(std::string volume_name) {
@@ -182,7 +200,7 @@ Task<Result<>> SnapshotService::AwaitManager(std::string volume_name) {
 }
 
 Task<Result<>> SnapshotService::DeleteSnapshot(SnapshotName name) {
-  Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  VolumeLocks::Guard guard = co_await LockVolumesByName(cluster_, {name.volume_name});
   const Result<SnapshotEntry> found = FindSnapshot(cluster_, name);
   if (!found) co_return ForwardError(found);
   if (Result<> unused = CheckSnapshotUnused(cluster_, *found); !unused) co_return unused;
@@ -194,9 +212,10 @@ Task<Result<>> SnapshotService::DeleteSnapshot(SnapshotName name) {
                                                  &Snapshot::version) == 0) {
     record.revert_intent.reset();
   }
-  if (Result<> written = co_await WriteRecords({std::move(record)}); !written) co_return written;
+  const auto written = co_await cluster_.WriteVolumeRecord(std::move(record));
+  if (!written) co_return ForwardError(written);
   events_.RecordEvent("snapshot_deleted", name.volume_name, name.Format());
-  permit = {};
+  guard = {};
   co_return co_await AwaitManager(name.volume_name);
 }
 
@@ -213,14 +232,16 @@ Task<Result<>> SnapshotService::StartRevert(SnapshotName name) {
 
 Task<Result<>> SnapshotService::StoreRevertIntent(SnapshotName name,
                                                   Transaction::Comparison is_unused) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await LockVolumesByName(cluster_, {name.volume_name});
   const Result<SnapshotEntry> found = FindIntactSnapshot(cluster_, name);
   if (!found) co_return ForwardError(found);
   VolumeRecord record = found->volume.record();
   record.revert_intent = {DrawId(environment_.random()), found->snapshot.version};
-  const Result<> written = co_await WriteRecords({std::move(record)}, {std::move(is_unused)});
-  if (written) events_.RecordEvent("revert_started", name.volume_name, name.Format());
-  co_return written;
+  const auto written =
+      co_await cluster_.WriteVolumeRecords({std::move(record)}, {std::move(is_unused)});
+  if (!written) co_return ForwardError(written);
+  events_.RecordEvent("revert_started", name.volume_name, name.Format());
+  co_return {};
 }
 
 Task<Result<VolumeId>> SnapshotService::CloneSnapshot(SnapshotName name, std::string clone_name) {
@@ -237,9 +258,12 @@ Task<Result<VolumeId>> SnapshotService::CloneSnapshot(SnapshotName name, std::st
   co_return co_await volumes_.CreateVolume(specification);
 }
 
+bool SnapshotService::NeedsUpdate(const VolumeEntry& volume) {
+  return HasEndedStep(volume) || NeedsLargerStore(volume);
+}
+
 bool SnapshotService::IsUpdateDue(const VolumeEntry& volume) const {
-  if (HasAbandonedCut(volume) || IsRevertComplete(volume) || IsCloneComplete(volume)) return true;
-  if (!NeedsLargerStore(volume)) return false;
+  if (HasEndedStep(volume)) return true;
   const auto retry = growth_retry_times_.find(volume.id());
   return retry == growth_retry_times_.end() || environment_.GetTime() >= retry->second;
 }
@@ -250,13 +274,14 @@ void SnapshotService::ApplyPlan() {
     const VolumeEntry* const volume = cluster_.FindVolume(entry.first);
     return volume == nullptr || !NeedsLargerStore(*volume);
   });
-  for (const auto& [id, volume] : cluster_.volumes()) {
-    if (IsUpdateDue(volume)) updates_.Spawn(UpdateRecord(id));
+  for (const VolumeId id : outdated_volumes_.ListVolumes()) {
+    if (IsUpdateDue(cluster_.volumes().at(id))) updates_.Spawn(UpdateRecord(id));
   }
 }
 
 Task<> SnapshotService::UpdateRecord(VolumeId id) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
+  SpaceAllocator::Reservation reservation(planner_.space());
   const VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume == nullptr) co_return;
   VolumeRecord record = volume->record();
@@ -273,8 +298,8 @@ Task<> SnapshotService::UpdateRecord(VolumeId id) {
     events_.RecordEvent("clone_copied", record.name, "it no longer needs its snapshot");
   }
   if (NeedsLargerStore(*volume)) {
-    const Result<> enlarged =
-        EnlargeStore(record, volume->observation.report.snapshots.requested_store_size);
+    const Result<> enlarged = EnlargeStore(
+        record, volume->observation.report.snapshots.requested_store_size, reservation);
     has_changed |= enlarged.has_value();
     if (!enlarged &&
         growth_retry_times_.insert_or_assign(id, environment_.GetTime() + kGrowthRetryDelay)
@@ -282,7 +307,7 @@ Task<> SnapshotService::UpdateRecord(VolumeId id) {
       events_.RecordEvent("snapshot_space_low", record.name, enlarged.error().message);
     }
   }
-  if (has_changed) std::ignore = co_await WriteRecords({std::move(record)});
+  if (has_changed) std::ignore = co_await cluster_.WriteVolumeRecord(std::move(record));
 }
 
 }  // namespace spindown

@@ -35,17 +35,17 @@ class SnapshotService {
  private:
   // It can be repeated after the errors of CutVolumes.
   Task<Result<>> AttemptCut(const std::vector<SnapshotName>& names, Duration hold_timeout);
-  // Gives a volume its first snapshot store, unless it has one.
-  Task<Result<>> AddStore(VolumeRecord record);
+  // Gives each volume its first snapshot store, unless it has one.
+  Task<Result<>> AddStores(std::span<const VolumeEntry* const> volumes);
   // Completes when the manager has applied the current record.
   Task<Result<>> AwaitManager(std::string volume_name);
   // Adds only a part of the missing size if the cluster has no room for more.
-  Result<> EnlargeStore(VolumeRecord& record, uint64_t store_size) const;
+  Result<> EnlargeStore(VolumeRecord& record, uint64_t store_size,
+                        SpaceAllocator::Reservation& reservation) const;
+  static bool NeedsUpdate(const VolumeEntry& volume);
+  // Requires NeedsUpdate.
   bool IsUpdateDue(const VolumeEntry& volume) const;
   Task<> UpdateRecord(VolumeId id);
-  // Requires the placement mutex.
-  Task<Result<>> WriteRecords(std::vector<VolumeRecord> records,
-                              std::vector<Transaction::Comparison> conditions = {});
   Task<Result<>> StoreRevertIntent(SnapshotName name, Transaction::Comparison is_unused);
 
   const LeaderEnvironment& environment_;
@@ -56,6 +56,7 @@ class SnapshotService {
   VolumeService& volumes_;
   ConnectionService& connections_;
   std::map<VolumeId, TimePoint> growth_retry_times_;  // Of the stores that found no room.
+  VolumeFilter outdated_volumes_{cluster_, NeedsUpdate};
   TaskScope updates_;
 };
 

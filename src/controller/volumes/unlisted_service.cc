@@ -88,7 +88,7 @@ Task<Result<>> UnlistedService::AdoptVolume(AdoptionRequest request) {
 }
 
 Task<Result<>> UnlistedService::DiscardVolume(std::string unlisted_id, bool is_forced) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   const Result<UnlistedVolume> volume = FindVolume(unlisted_id);
   if (!volume) co_return ForwardError(volume);
   if (const Result<> replaced = CheckIsReplaced(unlisted_id, *volume); !replaced && !is_forced) {
@@ -204,7 +204,7 @@ Task<> UnlistedService::RefreshRecord(NodeId node) {
 }
 
 Task<Result<VolumeId>> UnlistedService::StoreAdoption(const AdoptionRequest& request) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   const Result<UnlistedVolume> source = FindVolume(request.unlisted_id);
   if (!source) co_return ForwardError(source);
   if (source->GetSize() == 0) {
@@ -231,7 +231,7 @@ Task<> UnlistedService::CompleteAdoption(VolumeId id) {
   co_await SelectIntactHomes(id);
   for (;; co_await environment_.clock().SleepFor(kRetryDelay)) {
     if (!co_await TryRelabelHomes(id)) continue;
-    const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+    const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
     const VolumeEntry* const volume = cluster_.FindVolume(id);
     if (volume == nullptr) co_return;
     VolumeRecord record = volume->record();
@@ -262,6 +262,7 @@ Task<> UnlistedService::SelectIntactHomes(VolumeId id) {
     VolumeReport& report = volume->observation.report;
     report.needed_nodes = verifier.ListNeededNodes();
     report.blocked_reason = "the verification of its unlisted homes";
+    cluster_.MarkVolumeChanged(id);
     if (verifier.is_complete()) {
       const Result<> stored = co_await StoreSelectedHomes(id, verifier.selected_homes());
       if (stored) co_return;
@@ -274,13 +275,14 @@ Task<> UnlistedService::SelectIntactHomes(VolumeId id) {
 // The volume has had no manager, so the leader is still the only writer of its state.
 Task<Result<>> UnlistedService::StoreSelectedHomes(VolumeId id,
                                                    std::map<size_t, UnlistedVolume::Part> homes) {
-  const Semaphore::Permit permit = co_await cluster_.placement_mutex().Acquire();
+  const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
   auto state = co_await store_.Get<VolumeState>(id);
   if (!state) co_return ForwardError(state);
   const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
   if (!volume) co_return ForwardError(volume);
   VolumeRecord record = (*volume)->record();
-  const RunPlacer place_runs = planner_.policy().MakeRunPlacer(cluster_.observation());
+  SpaceAllocator::Reservation reservation(planner_.space());
+  const RunPlacer place_runs = reservation.GetRunPlacer();
   for (const auto& [run_index, home] : homes) {
     Result<> replaced =
         ReplaceAdoptedHome(run_index, home, place_runs, cluster_.domains(), record, state->record);

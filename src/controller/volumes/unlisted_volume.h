@@ -5,7 +5,7 @@
 
 #include "metadata/failure_domain.h"
 #include "metadata/retention_records.h"
-#include "policy/power_policy.h"
+#include "policy/placement/placer.h"
 
 namespace spindown {
 

@@ -8,6 +8,7 @@
 #include "controller/state/leader_environment.h"
 #include "controller/state/leader_view.h"
 #include "controller/state/planner.h"
+#include "controller/state/volume_filter.h"
 #include "controller/telemetry/event_log.h"
 #include "controller/volumes/loss_consent.h"
 #include "controller/volumes/manager_assigner.h"
@@ -53,10 +54,13 @@ class VolumeService {
   Task<Result<>> AbandonUntilServing(VolumeId id, CancellationCheck is_cancelled);
   Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent,
                                    const CancellationCheck& is_cancelled);
+  static bool HasConsent(const VolumeEntry& volume);
   bool HasOrphanedConsent(const VolumeEntry& volume) const;
   Task<> WithdrawConsent(VolumeId id);
   uint32_t CountCreation();
-  Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update) const;
+  Result<VolumeRecord> MakeUpdatedRecord(VolumeId id, const VolumeUpdate& update,
+                                         const RunPlacer& place_runs) const;
+  Task<Result<Revision>> StoreUpdate(VolumeId id, const VolumeUpdate& update);
 
   const LeaderEnvironment& environment_;
   LeaderStore& store_;
@@ -67,6 +71,8 @@ class VolumeService {
   ManagerAssigner& assigner_;
   VolumeCreator& creator_;
   DeletedVolumesRecord deleted_volumes_;
+  Semaphore deletion_mutex_{1};  // Lets at most one deletion precede a failover at the epoch mutex.
+  VolumeFilter consenting_volumes_{cluster_, HasConsent};
   uint32_t burst_creation_count_ = 0;
   TimePoint burst_end_time_;
   std::multiset<VolumeId> accepting_volumes_;  // Of the running AcceptLoss calls.

@@ -22,10 +22,25 @@ Result<VolumeEntry*> FindVolumeById(ClusterState& cluster, VolumeId id) {
 }
 
 Result<const VolumeEntry*> FindVolumeByName(const ClusterState& cluster, std::string_view name) {
-  for (const auto& [id, volume] : cluster.volumes()) {
-    if (volume.record().name == name) return &volume;
-  }
+  if (const VolumeEntry* const volume = cluster.FindVolumeByName(name)) return volume;
   return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
+}
+
+Task<VolumeLocks::Guard> LockVolumesByName(ClusterState& cluster, std::vector<std::string> names) {
+  const auto find_ids = [&] {
+    std::vector<VolumeId> ids;
+    for (const std::string& name : names) {
+      if (const VolumeEntry* const volume = cluster.FindVolumeByName(name)) {
+        ids.push_back(volume->id());
+      }
+    }
+    return ids;
+  };
+  for (;;) {
+    const std::vector<VolumeId> ids = find_ids();
+    VolumeLocks::Guard guard = co_await cluster.locks().LockVolumes(ids);
+    if (find_ids() == ids) co_return guard;
+  }
 }
 
 bool IsVolumeSleeping(const LeaderView& view, const VolumeEntry& volume) {
@@ -39,7 +54,7 @@ bool IsVolumeAwake(const LeaderView& view, const VolumeEntry& volume) {
       status.condition != VolumeCondition::kReduced) {
     return false;
   }
-  const std::vector<LogPair>& pairs = view.planner.plan().volumes.at(volume.id()).log_pairs;
+  const std::vector<LogPair>& pairs = view.planner.GetLogPairs(volume.id());
   std::set<DiskId> disks = std::move(status.home_disks);
   if (!pairs.empty()) disks.insert(pairs.front().begin(), pairs.front().end());
   return std::ranges::all_of(disks, [&](DiskId disk) {
@@ -49,13 +64,14 @@ bool IsVolumeAwake(const LeaderView& view, const VolumeEntry& volume) {
 }
 
 Task<Result<>> WaitForVolume(const LeaderView& view, Planner& planner, VolumeId id,
-                             std::string_view goal, Duration timeout, VolumePredicate predicate) {
-  const bool is_done = co_await planner.WaitUntil(
-      [&] {
-        const VolumeEntry* const volume = view.cluster.FindVolume(id);
-        return volume == nullptr || predicate(*volume);
-      },
-      timeout);
+                             std::string_view goal, Duration timeout, VolumePredicate predicate,
+                             bool needs_plan) {
+  const std::function<bool()> condition = [&] {
+    const VolumeEntry* const volume = view.cluster.FindVolume(id);
+    return volume == nullptr || predicate(*volume);
+  };
+  const bool is_done = co_await (needs_plan ? planner.WaitUntil(condition, timeout)
+                                            : planner.WaitForState(condition, timeout));
   const VolumeEntry* const volume = view.cluster.FindVolume(id);
   if (volume == nullptr) co_return MakeDeletedVolumeError(id);
   if (is_done) co_return {};

@@ -116,7 +116,7 @@ TEST_F(MetadataRestoreTest, DeletedVolumesStayDeletedAndTheirIdsAreNotReused) {
   EXPECT_EQ(CountRestored<VolumeRecord>(), 1);
   EXPECT_EQ(CountRestored<VolumeNameRecord>(), 1);
   EXPECT_EQ(GetRestored<VolumeNameRecord>("reused").id, 2);
-  EXPECT_EQ(GetRestored<VolumeCounterRecord>("").last_id, 3 + 16384);
+  EXPECT_EQ(GetRestored<VolumeCounterRecord>("").last_id, 3 + 131072);
   EXPECT_TRUE(GetRestored<DeletedVolumesRecord>("").ids.Contains(3));
 }
 

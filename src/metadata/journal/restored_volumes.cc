@@ -10,7 +10,8 @@
 namespace spindown {
 namespace {
 
-constexpr VolumeId kSkippedVolumeCount = 16384;
+// Exceeds the limit of volumes, all of which may have been created without a manager.
+constexpr VolumeId kSkippedVolumeCount = 131072;
 constexpr uint32_t kSkippedIdCount = 65536;  // Of homes, and of streams.
 constexpr Epoch kSkippedEpochCount = 256;
 constexpr size_t kMaxSkippedRangeCount = 16;

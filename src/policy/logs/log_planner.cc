@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <ranges>
+#include <set>
 #include <span>
 
 namespace spindown {
@@ -12,6 +13,9 @@ namespace {
 
 // Of a log on a disk that spins for reads, whose bursts its appends delay.
 constexpr double kHotDiskCost = 3;
+
+// Three time constants of the write rates.
+constexpr Duration kRateLearningTime = 6min;
 
 constexpr size_t kGroupSize = 4;
 constexpr size_t kPairsPerGroup = kGroupSize / 2;
@@ -191,9 +195,10 @@ void FillGroup(const ClusterModel& model, std::vector<DiskId>& members, Selectio
   }
 }
 
-// Drops the most expensive member if a clearly cheaper disk exists. New members join at the end,
-// so they spin up while they are spares.
-void UpdateMembers(const ClusterModel& model, std::vector<DiskId>& members, Selection& selection) {
+// Drops the most expensive member if a disk is cheaper by `margin`. New members join at the end, so
+// they spin up while they are spares.
+void UpdateMembers(const ClusterModel& model, double margin, std::vector<DiskId>& members,
+                   Selection& selection) {
   const auto get_cost = [&](DiskId id) { return GetCost(model, model.GetDisk(id)); };
   const auto is_spinning = [&](DiskId id) { return IsSpinning(model.GetDisk(id).report.state); };
   const auto is_throttling = [&](DiskId id) { return IsThrottling(model.GetDisk(id)); };
@@ -202,15 +207,13 @@ void UpdateMembers(const ClusterModel& model, std::vector<DiskId>& members, Sele
     const DiskId worst = std::ranges::max(members, {}, get_cost);
     std::vector<DiskId> others = members;
     std::erase(others, worst);
-    const std::optional<DiskId> best = get_cost(worst) > kParameters.logs.replacement_margin
-                                           ? FindBestDisk(model, others, selection)
-                                           : std::nullopt;
+    const std::optional<DiskId> best =
+        get_cost(worst) > margin ? FindBestDisk(model, others, selection) : std::nullopt;
     const bool is_surplus = ContainsPair(model, others) && !model.CanHostLog(model.GetDisk(worst));
     // The only pair stays until further members have spun up.
     const bool awaits_spare = !ContainsPair(model, others) && ContainsPair(model, members) &&
                               FindBestDisk(model, members, selection);
-    if (is_surplus || (best && !awaits_spare &&
-                       get_cost(*best) + kParameters.logs.replacement_margin < get_cost(worst))) {
+    if (is_surplus || (best && !awaits_spare && get_cost(*best) + margin < get_cost(worst))) {
       members = std::move(others);
     }
   }
@@ -299,6 +302,8 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
 LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
   LogAssignment result;
   usable_log_size_ = EstimateUsableLogSize(model);
+  if (!std::exchange(has_planned_, true) && !groups_.empty()) InheritAssignments(model);
+  if (!model.IsWithin(inheritance_time_, kRateLearningTime)) inherited_group_counts_.clear();
   ResizeGroups(model);
   AssignVolumes(model);
   const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model, result);
@@ -317,8 +322,10 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
     // or if a burst would saturate both of the group's pairs.
     const double load =
         std::max(GetSpaceLoad(volume), GetVolumeLoad(model, volume) / kPairsPerGroup);
-    const size_t group_count = std::min(
-        {1 + static_cast<size_t>(load), kParameters.logs.max_groups_per_volume, groups_.size()});
+    const auto inherited = inherited_group_counts_.find(id);
+    const size_t min_count = inherited == inherited_group_counts_.end() ? 1 : inherited->second;
+    const size_t group_count = std::min({std::max(min_count, 1 + static_cast<size_t>(load)),
+                                         kParameters.logs.max_groups_per_volume, groups_.size()});
     for (size_t offset = 0; offset < group_count; ++offset) {
       const size_t index = (first_index + offset) % groups_.size();
       pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());
@@ -333,6 +340,44 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
   return result;
 }
 
+std::vector<LogGroupRecord> LogPlanner::ListGroups() const {
+  std::vector<LogGroupRecord> records;
+  records.reserve(groups_.size());
+  for (const LogGroup& group : groups_) records.push_back({group.disks, group.stripe_disk});
+  return records;
+}
+
+void LogPlanner::RestoreGroups(std::span<const LogGroupRecord> groups) {
+  for (const LogGroupRecord& group : groups) groups_.push_back({group.disks, group.stripe_disk});
+}
+
+void LogPlanner::InheritAssignments(const ClusterModel& model) {
+  inheritance_time_ = model.time;
+  std::map<DiskId, size_t> indexes_by_disk;
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    std::erase_if(groups_[index].disks, [&](DiskId id) {
+      return id.node >= model.nodes.size() || id.index >= model.nodes[id.node].disks.size();
+    });
+    for (const DiskId id : groups_[index].disks) indexes_by_disk[id] = index;
+  }
+  for (const auto& [id, volume] : model.volumes) {
+    std::set<size_t> indexes;
+    for (const StreamRecord& stream : volume.observation->state.streams) {
+      for (const StreamMember& member : stream.members) {
+        const auto found = indexes_by_disk.find(member.disk);
+        if (!stream.end_index && found != indexes_by_disk.end()) indexes.insert(found->second);
+      }
+    }
+    if (indexes.empty()) continue;
+    // The groups of a volume are consecutive, and wrap around.
+    const auto first = std::ranges::find_if(indexes, [&](size_t index) {
+      return !indexes.contains((index + groups_.size() - 1) % groups_.size());
+    });
+    group_indexes_[id] = first == indexes.end() ? 0 : *first;
+    if (indexes.size() > 1) inherited_group_counts_[id] = indexes.size();
+  }
+}
+
 std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& model,
                                                            LogAssignment& result) {
   Selection selection;
@@ -344,6 +389,10 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
     }
   }
   UpdateMinCosts(model, selection);
+  double margin = kParameters.logs.replacement_margin;
+  if (model.IsWithin(inheritance_time_, kParameters.disks.steady_age + 1min)) {
+    margin += kParameters.logs.shared_disk_cost;
+  }
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     LeaveSleepingHomeNodes(model, group.disks);
@@ -351,7 +400,7 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
       FillGroup(model, group.disks, selection);
     } else {
       const std::vector<DiskId> previous_disks = group.disks;
-      UpdateMembers(model, group.disks, selection);
+      UpdateMembers(model, margin, group.disks, selection);
       if (group.disks != previous_disks) group.change_time = model.time;
     }
     SeparateRacks(model, group.disks);
@@ -398,7 +447,9 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
     if (model.IsLogHost(node) && model.IsAvailable(node)) disk_count += node.disks.size();
   }
   const auto minimum = static_cast<size_t>(std::ceil(load));
-  const auto maximum = static_cast<size_t>(std::ceil(load / kParameters.logs.shrink_load));
+  const auto maximum = model.IsWithin(inheritance_time_, kRateLearningTime)
+                           ? SIZE_MAX
+                           : static_cast<size_t>(std::ceil(load / kParameters.logs.shrink_load));
   const size_t count =
       std::min(std::clamp(groups_.size(), minimum, maximum), disk_count / (2 * kGroupSize));
   groups_.resize(std::max<size_t>(1, count));

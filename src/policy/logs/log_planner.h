@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "policy/cluster_model.h"
@@ -13,6 +14,9 @@ namespace spindown {
 class LogPlanner {
  public:
   LogAssignment PlanLogPairs(const ClusterModel& model);
+  std::vector<LogGroupRecord> ListGroups() const;
+  // Precedes the first plan, which assigns each volume to the group that has its open streams.
+  void RestoreGroups(std::span<const LogGroupRecord> groups);
 
  private:
   struct LogGroup {
@@ -26,6 +30,7 @@ class LogPlanner {
   // Both are shares of what one group should take.
   double GetSpaceLoad(const VolumeModel& volume) const;
   double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const;
+  void InheritAssignments(const ClusterModel& model);
   void ResizeGroups(const ClusterModel& model);
   void AssignVolumes(const ClusterModel& model);
   // Selects the disks of each group, and returns its log pairs.
@@ -34,6 +39,11 @@ class LogPlanner {
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;
   std::map<VolumeId, size_t> group_indexes_;
+  bool has_planned_ = false;
+  // The time of the first plan, if it started from restored groups. Write rates and steady volumes
+  // are unknown for a while afterwards, which must not change the groups.
+  std::optional<TimePoint> inheritance_time_;
+  std::map<VolumeId, size_t> inherited_group_counts_;  // Of the volumes that overflowed.
 };
 
 }  // namespace spindown

@@ -11,14 +11,6 @@ namespace {
 constexpr uint64_t kPreferredRunCount = 16;
 constexpr uint64_t kMinRunSize = 256 * kMiB;
 
-// A node that is off then boots only in an exchange, which some caps never allow.
-bool IsHardCapReached(const ClusterModel& model) {
-  const size_t powered_count = std::ranges::count_if(
-      model.nodes, [&](const NodeModel& node) { return model.IsPlannedOn(node); });
-  return model.cap && !model.cap->is_soft &&
-         powered_count >= model.decisions.cap.machine_count.value_or(0);
-}
-
 // Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.
 std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeRecord& volume,
                                      ByteRange range, bool needs_powered_home, SpaceMap& space) {
@@ -61,12 +53,12 @@ bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volum
 }
 
 Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
-                                               const VolumeRecord& volume, SpaceMap& space) {
+                                               const VolumeRecord& volume, bool needs_powered_home,
+                                               SpaceMap& space) {
   const uint64_t extent_size = model.config.disk.extent_size;
   const uint64_t end = AlignUp(volume.size, extent_size);
   const uint64_t run_size = std::min(
       space.max_run_size(), AlignUp(std::max(kMinRunSize, end / kPreferredRunCount), extent_size));
-  const bool needs_powered_home = IsHardCapReached(model);
   std::vector<RunPlacement> runs;
   for (uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end(); offset < end;
        offset = runs.back().range.end()) {
@@ -81,7 +73,7 @@ Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
           "size={} exceeds the {} that fit with {} replicas on separate nodes{}{}",
           FormatSize(volume.size), FormatSize(offset), volume.replica_count,
           model.domains.has_racks() ? " in at least two racks" : "",
-          space.has_full_home_list() ? "; a disk has reached its maximum count of homes" : "");
+          space.HasFullHomeList() ? "; a disk has reached its maximum count of homes" : "");
     }
     runs.push_back(*std::move(run));
   }

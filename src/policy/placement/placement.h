@@ -11,8 +11,9 @@ namespace spindown {
 // node.
 bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume);
 
-// See RunPlacer.
+// See Placer::PlaceRuns. With `needs_powered_home`, first homes prefer the nodes planned on.
 Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
-                                               const VolumeRecord& volume, SpaceMap& space);
+                                               const VolumeRecord& volume, bool needs_powered_home,
+                                               SpaceMap& space);
 
 }  // namespace spindown

@@ -38,7 +38,7 @@ TEST_F(PlacementTest, OnePlacerForManyVolumesEqualsOneForEach) {
     CreateVolume(((index * 739) % 2000) * kGiB,
                  index % 3 == 0 ? VolumeClass::kArchive : VolumeClass::kStandard);
   }
-  const RunPlacer place_runs = policy_->MakeRunPlacer(empty_cluster);
+  const RunPlacer place_runs = MakeRunPlacer(config_, empty_cluster, plan_);
   for (const auto& [id, volume] : cluster_.volumes) {
     VolumeRecord record = volume.record;
     record.runs.clear();
@@ -57,7 +57,7 @@ TEST_F(PlacementTest, NewRunsUnderAHardCapHaveAPoweredHomeWhileOneFits) {
     return plan_.nodes.at(run.disks[0].node).should_be_powered;
   };
   VolumeRecord archive{.id = 2, .size = kGiB, .volume_class = VolumeClass::kArchive};
-  const auto place_runs = [&] { return policy_->MakeRunPlacer(cluster_)(archive).value(); };
+  const auto place_runs = [&] { return MakeRunPlacer(config_, cluster_, plan_)(archive).value(); };
   EXPECT_TRUE(std::ranges::all_of(place_runs(), has_powered_home));
 
   archive.size = 5 * kHomeCapacity / 2;
@@ -70,7 +70,7 @@ TEST_F(PlacementTest, CapWithRoomForABootKeepsArchivesOnTheirOwnServers) {
   cluster_.cap = {.max_machine_count = 5};
   RunFor(2h);
   const VolumeRecord archive{.id = 2, .size = kGiB, .volume_class = VolumeClass::kArchive};
-  EXPECT_GT(policy_->MakeRunPlacer(cluster_)(archive).value().front().disks[0].node, 2);
+  EXPECT_GT(MakeRunPlacer(config_, cluster_, plan_)(archive).value().front().disks[0].node, 2);
 }
 
 TEST_F(PlacementTest, FullServersKeepOnePartner) {
@@ -103,11 +103,12 @@ TEST_F(PlacementTest, ReplicasAreInDifferentRacks) {
 
 TEST_F(PlacementTest, HeadroomIsUsedBeforeVolumeIsRefused) {
   StartCluster(2, 1);
-  EXPECT_TRUE(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity}));
-  EXPECT_TRUE(HasError(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity + 1}),
-                       ErrorCode::kNoSpace));
+  EXPECT_TRUE(MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kHomeCapacity}));
   EXPECT_TRUE(
-      HasError(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kMiB, .replica_count = 3}),
+      HasError(MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kHomeCapacity + 1}),
+               ErrorCode::kNoSpace));
+  EXPECT_TRUE(
+      HasError(MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kMiB, .replica_count = 3}),
                ErrorCode::kNoSpace));
 }
 
@@ -230,7 +231,7 @@ TEST_F(PlacementTest, VolumeGrowsOnItsOwnDiskAlthoughAnEarlierServerHasSpace) {
   cluster_.volumes.erase(deleted);
   VolumeRecord record = cluster_.volumes.at(grown).record;
   record.size *= 2;
-  const auto runs = policy_->MakeRunPlacer(cluster_)(record);
+  const auto runs = MakeRunPlacer(config_, cluster_, plan_)(record);
   ASSERT_NE(GetHome(grown, 0).node, 1);
   for (const RunPlacement& run : runs.value()) EXPECT_EQ(run.disks[0], GetHome(grown, 0));
 }
@@ -240,13 +241,13 @@ TEST_F(PlacementTest, NewVolumeSkipsAGapThatWouldSplitIt) {
   const VolumeId deleted = CreateVolume(100 * kGiB);
   CreateVolume(1600 * kGiB);
   cluster_.volumes.erase(deleted);
-  const auto runs = policy_->MakeRunPlacer(cluster_)({.id = 3, .size = 400 * kGiB});
+  const auto runs = MakeRunPlacer(config_, cluster_, plan_)({.id = 3, .size = 400 * kGiB});
   for (const RunPlacement& run : runs.value()) EXPECT_EQ(run.disks[0].node, 3);
 }
 
 TEST_F(PlacementTest, VolumeIsRefusedOnceTheHomeListsAreFull) {
   StartCluster(2, 1);
-  const RunPlacer place_runs = policy_->MakeRunPlacer(cluster_);
+  const RunPlacer place_runs = MakeRunPlacer(config_, cluster_, plan_);
   VolumeRecord record{.id = 1, .size = kMiB};
   const uint64_t max_count = GetMaxHomeCount(kHomeCapacity) - GetReservedHomeCount(kHomeCapacity);
   for (; record.id <= max_count; ++record.id) ASSERT_TRUE(place_runs(record));
@@ -261,7 +262,7 @@ TEST_F(PlacementTest, TinyDiskDoesNotExhaustTheHomeListsOfTheOthers) {
   tiny_node.home_capacity = 512 * kMiB;
   tiny_node.log_capacity =
       ResolveDiskProfile(config_.disk).DescribeDevice().capacity - (512 * kMiB);
-  EXPECT_TRUE(policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kHomeCapacity / 10 * 9}));
+  EXPECT_TRUE(MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kHomeCapacity / 10 * 9}));
 }
 
 // Expected failure: journal/bug-mixed-disk-sizes.md.
@@ -272,7 +273,7 @@ TEST_F(PlacementTest, RunFitsTheSmallestDisk) {
   tiny_node.home_capacity = kTinyCapacity;
   tiny_node.log_capacity =
       ResolveDiskProfile(config_.disk).DescribeDevice().capacity - kTinyCapacity;
-  const auto runs = policy_->MakeRunPlacer(cluster_)({.id = 1, .size = kGiB}).value();
+  const auto runs = MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kGiB}).value();
   uint64_t run_size = 0;
   for (const RunPlacement& run : runs) run_size = std::max(run_size, run.range.length);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(run_size, kTinyCapacity), "run_size");
@@ -280,7 +281,7 @@ TEST_F(PlacementTest, RunFitsTheSmallestDisk) {
 
 TEST_F(PlacementTest, VolumesLeaveHomesToSnapshotStores) {
   StartCluster(2, 1);
-  const RunPlacer place_runs = policy_->MakeRunPlacer(cluster_);
+  const RunPlacer place_runs = MakeRunPlacer(config_, cluster_, plan_);
   VolumeRecord record{.id = 1, .size = kMiB};
   while (place_runs(record)) ++record.id;
   record.runs = {{{kSnapshotStoreOffset, 0}, {{1, 0}, {2, 0}}}};

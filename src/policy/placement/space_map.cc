@@ -30,54 +30,94 @@ uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& 
 
 SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
                    std::span<const DiskId> lost_disks)
-    : model_(model), max_run_size_(ComputeMaxRunSize(model, cluster)), nodes_(model.nodes.size()) {
+    : model_(model) {
+  UpdateNodes(cluster, lost_disks);
+  volumes_.reserve(model.volumes.size());
+  for (const auto& [id, volume] : model.volumes) {
+    SetVolume(volume.observation->record, volume.layout);
+  }
+}
+
+void SpaceMap::UpdateNodes(const ClusterObservation& cluster, std::span<const DiskId> lost_disks) {
+  max_run_size_ = ComputeMaxRunSize(model_, cluster);
+  nodes_.resize(model_.nodes.size());
+  racks_.clear();
   std::map<FailureDomain, size_t> rack_indexes;
   for (const auto& [id, observed] : cluster.nodes) {
     NodeSpace& node = nodes_[id];
-    for (const DiskModel& disk : model.nodes[id].disks) {
-      const bool accepts_homes = disk.is_usable && !disk.is_retired &&
-                                 !observed.record.is_evacuating &&
-                                 !absl::c_linear_search(lost_disks, disk.id);
-      const uint64_t capacity = accepts_homes ? observed.record.home_capacity : 0;
-      const uint64_t unlisted_bytes = std::min(capacity, observed.GetUnlistedBytes(disk.id.index));
-      node.disks.push_back({accepts_homes, capacity - unlisted_bytes,
-                            GetMaxHomeCount(observed.record.home_capacity),
-                            GetReservedHomeCount(observed.record.home_capacity)});
-      node.capacity += node.disks.back().free_size;
+    node.capacity = 0;
+    node.disks.resize(std::max(node.disks.size(), model_.nodes[id].disks.size()));
+    for (DiskSpace& space : node.disks) space.capacity = space.free_size = 0;
+    const uint64_t home_capacity = observed.record.home_capacity;
+    for (const DiskModel& disk : model_.nodes[id].disks) {
+      DiskSpace& space = node.disks[disk.id.index];
+      space.accepts_homes = disk.is_usable && !disk.is_retired && !observed.record.is_evacuating &&
+                            !absl::c_linear_search(lost_disks, disk.id);
+      space.capacity = space.accepts_homes ? home_capacity : 0;
+      space.capacity -= std::min(space.capacity, observed.GetUnlistedBytes(disk.id.index));
+      space.max_home_count = GetMaxHomeCount(home_capacity);
+      space.reserved_home_count = GetReservedHomeCount(home_capacity);
+      space.free_size = space.ComputeFreeSize();
+      node.capacity += space.capacity;
     }
     const FailureDomain domain =
-        model.domains.has_racks() ? model.domains.GetDomain(id) : FailureDomain{};
+        model_.domains.has_racks() ? model_.domains.GetDomain(id) : FailureDomain{};
     node.rack_index = rack_indexes.try_emplace(domain, rack_indexes.size()).first->second;
     racks_.resize(rack_indexes.size());
     RackSpace& rack = racks_[node.rack_index];
     rack.capacity += node.capacity;
-    rack.free_size = rack.empty_node_size = rack.capacity;
+    for (const DiskSpace& space : node.disks) rack.free_size += space.free_size;
+    CountNodeInRack(node, 1);
   }
-  for (const auto& [id, volume] : model.volumes) {
-    const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
-    for (const auto& [disk, footprint] : volume.layout.footprints) {
-      AddUsage({.volume = id,
-                .is_archive = is_archive,
-                .is_first_gear = true,
-                .volume_size = volume.observation->record.size},
-               disk, footprint.first_gear_bytes);
-      AddUsage({id, is_archive, false}, disk,
-               footprint.other_gear_bytes + footprint.departing_bytes);
-      AddHomes(disk, footprint.home_count);
-    }
-    for (const HomeGroup& group : volume.layout.groups) {
-      const auto size =
-          static_cast<uint64_t>(group.share * static_cast<double>(volume.observation->record.size));
-      for (const DiskId disk : group.readable_disks) {
-        for (const DiskId other : group.readable_disks) {
-          nodes_[disk.node].mirrored_sizes[other.node] += size;
-        }
-        for (const DiskId other : group.copy_targets) {
-          nodes_[disk.node].mirrored_sizes[other.node] += size;
-        }
+}
+
+void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout) {
+  const bool is_archive = record.volume_class == VolumeClass::kArchive;
+  VolumeUsage usage;
+  usage.disks.reserve(layout.footprints.size());
+  for (const auto& [disk, footprint] : layout.footprints) {
+    DiskUsage& disk_usage = usage.disks[disk] =
+        MakeUsage({.is_archive = is_archive, .is_first_gear = true, .volume_size = record.size},
+                  footprint.first_gear_bytes, footprint.home_count);
+    disk_usage.Add(MakeUsage({.is_archive = is_archive},
+                             footprint.other_gear_bytes + footprint.departing_bytes, 0),
+                   1);
+  }
+  for (const HomeGroup& group : layout.groups) {
+    const auto size = static_cast<uint64_t>(group.share * static_cast<double>(record.size));
+    for (const DiskId disk : group.readable_disks) {
+      for (const DiskId other : group.readable_disks) {
+        if (other.node != disk.node) usage.mirrored_sizes[{disk.node, other.node}] += size;
+      }
+      for (const DiskId other : group.copy_targets) {
+        if (other.node != disk.node) usage.mirrored_sizes[{disk.node, other.node}] += size;
       }
     }
   }
+  SetVolumeUsage(record.id, std::move(usage));
+}
+
+const SpaceMap::VolumeUsage& SpaceMap::GetVolumeUsage(VolumeId id) const {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? kDefaultValue<VolumeUsage> : found->second;
+}
+
+void SpaceMap::SetVolumeUsage(VolumeId id, VolumeUsage usage) {
+  CountVolume(GetVolumeUsage(id), -1);
+  CountVolume(usage, 1);
+  if (usage.disks.empty()) {
+    volumes_.erase(id);
+  } else {
+    volumes_[id] = std::move(usage);
+  }
+}
+
+bool SpaceMap::HasFullHomeList() const {
+  return std::ranges::any_of(nodes_, [](const NodeSpace& node) {
+    return std::ranges::any_of(node.disks, [](const DiskSpace& disk) {
+      return disk.usage.home_count > 0 && disk.has_only_reserved_homes();
+    });
+  });
 }
 
 bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
@@ -87,71 +127,103 @@ bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
 
 std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
                                          absl::FunctionRef<bool(NodeId)> is_eligible) const {
+  using Rank = std::tuple<bool, bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
+                          std::pair<double, uint64_t>, NodeId>;
+  const Query query{request, GetVolumeUsage(request.volume), IsSmall(request),
+                    GetStripeWidth(request)};
   const NodeId partner = FindPartner(request);
   const std::optional<size_t> required_rack = FindRequiredRack(request);
-  std::optional<std::tuple<bool, bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
-                           std::pair<double, uint64_t>, NodeId>>
-      best;
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
+  std::optional<Rank> best;
+  const auto rank_node = [&](NodeId id) {
     const NodeSpace& node = nodes_[id];
-    if (!is_eligible(id) || std::ranges::count(request.other_homes, id, &DiskId::node) > 0) {
-      continue;
-    }
+    if (!is_eligible(id) || std::ranges::count(request.other_homes, id, &DiskId::node) > 0) return;
     const bool shares_rack = !IsSeparate(id, request.other_homes);
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
-    auto rank = std::tuple(shares_rack, model_.nodes[id].is_in_maintenance,
-                           model_.nodes[id].is_rack_down, node.rack_index != required_rack,
-                           Fit::kGood, id != partner, GetRoleMismatch(node, request, partner != 0),
-                           model_.kind == PolicyKind::kAlwaysOn ? node.used_size : 0,
-                           LocalityRank(), GetRackRank(node, request), id);
-    if (best && rank > *best) continue;
+    Rank rank(shares_rack, model_.nodes[id].is_in_maintenance, model_.nodes[id].is_rack_down,
+              node.rack_index != required_rack, Fit::kGood, id != partner,
+              GetRoleMismatch(node, request, partner != 0),
+              model_.kind == PolicyKind::kAlwaysOn ? node.usage.size : 0, LocalityRank(),
+              GetRackRank(node, request), id);
+    if (best && rank > *best) return;
     Fit& fit = std::get<Fit>(rank) = Fit::kFull;
-    for (const DiskSpace& disk : node.disks) fit = std::min(fit, GetFit(disk, request));
+    for (uint32_t index = 0; index < node.disks.size() && fit != Fit::kGood; ++index) {
+      fit = std::min(fit, GetFit({id, index}, query));
+    }
     // Disks fill in another order than those that they mirror, which must not end the partnership.
     if (request.is_striped && id == partner && fit != Fit::kFull) fit = Fit::kGood;
-    if (fit == Fit::kFull || (best && rank > *best)) continue;
-    std::get<LocalityRank>(rank) = GetLocalityRank(node, request, fit);
+    if (fit == Fit::kFull || (best && rank > *best)) return;
+    std::get<LocalityRank>(rank) = GetLocalityRank(id, query, fit);
     if (!best || rank < *best) best = rank;
+  };
+
+  // The partner or a node of the volume usually outranks the best that any other node can be.
+  if (partner != 0) rank_node(partner);
+  for (NodeId previous = 0; const auto& [disk, usage] : query.usage.disks) {
+    if (std::exchange(previous, disk.node) != disk.node) rank_node(disk.node);
+  }
+  const Rank other_bound(false, false, false, !required_rack, Fit::kGood, true,
+                         std::min(1, GetEmptyNodeMismatch(request, partner != 0)), 0,
+                         {false, true, 0, false, 0}, {}, 0);
+  if (!best || *best >= other_bound) {
+    for (NodeId id = 0; id < nodes_.size(); ++id) rank_node(id);
   }
   if (!best) return std::nullopt;
-  const NodeId node = std::get<NodeId>(*best);
-  return DiskId{node, SelectDisk(nodes_[node], request, std::get<Fit>(*best))};
+  return SelectDisk(std::get<NodeId>(*best), query, std::get<Fit>(*best));
 }
 
 void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
-  AddUsage(request, disk, size);
-  AddHomes(disk, 1);
+  VolumeUsage& volume = volumes_[request.volume];
+  const DiskUsage added = MakeUsage(request, size, /*home_count=*/1);
+  const auto [entry, is_new] = volume.disks.try_emplace(disk);
+  entry->second.Add(added, 1);
+  if (is_new) ++nodes_[disk.node].disks[disk.index].volume_count;
+  CountDiskUsage(disk, added, 1);
   for (const DiskId other : request.other_homes) {
-    nodes_[other.node].mirrored_sizes[disk.node] += size;
-    nodes_[disk.node].mirrored_sizes[other.node] += size;
+    for (const auto& nodes : {std::pair(other.node, disk.node), std::pair(disk.node, other.node)}) {
+      volume.mirrored_sizes[nodes] += size;
+      nodes_[nodes.first].mirrored_sizes[nodes.second] += size;
+    }
   }
 }
 
-void SpaceMap::AddUsage(const HomeRequest& request, DiskId disk, uint64_t size) {
+SpaceMap::DiskUsage SpaceMap::MakeUsage(const HomeRequest& request, uint64_t size,
+                                        uint64_t home_count) const {
+  return {.size = size,
+          .first_gear_size = request.is_first_gear ? size : 0,
+          .archive_size = request.is_archive ? size : 0,
+          .first_gear_archive_size = request.is_first_gear && request.is_archive ? size : 0,
+          .small_volume_size = IsSmall(request) ? size : 0,
+          .home_count = home_count};
+}
+
+void SpaceMap::CountVolume(const VolumeUsage& usage, int sign) {
+  for (const auto& [disk, disk_usage] : usage.disks) {
+    nodes_[disk.node].disks[disk.index].volume_count += sign;
+    CountDiskUsage(disk, disk_usage, sign);
+  }
+  for (const auto& [nodes, size] : usage.mirrored_sizes) {
+    auto& sizes = nodes_[nodes.first].mirrored_sizes;
+    if ((sizes[nodes.second] += sign * size) == 0) sizes.erase(nodes.second);
+  }
+}
+
+void SpaceMap::CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign) {
   NodeSpace& node = nodes_[disk.node];
+  CountNodeInRack(node, -1);
+  node.usage.Add(usage, sign);
+  CountNodeInRack(node, 1);
   DiskSpace& space = node.disks[disk.index];
+  space.usage.Add(usage, sign);
   RackSpace& rack = racks_[node.rack_index];
-  rack.free_size -= std::min(space.free_size, size);
-  if (node.used_size == 0 && size > 0) rack.empty_node_size -= node.capacity;
-  if (request.is_first_gear) {
-    (request.is_archive ? rack.first_gear_archive_size : rack.first_gear_size) += size;
-  }
-  space.free_size -= std::min(space.free_size, size);
-  space.volume_sizes[request.volume] += size;
-  if (request.is_first_gear) space.first_gear_size += size;
-  if (IsSmall(request)) space.small_volume_size += size;
-  node.used_size += size;
-  if (request.is_first_gear) node.first_gear_size += size;
-  if (request.is_archive) node.archive_size += size;
+  rack.free_size -= std::exchange(space.free_size, space.ComputeFreeSize());
+  rack.free_size += space.free_size;
 }
 
-void SpaceMap::AddHomes(DiskId disk, uint64_t home_count) {
-  NodeSpace& node = nodes_[disk.node];
-  DiskSpace& space = node.disks[disk.index];
-  space.free_home_count -= std::min(space.free_home_count, home_count);
-  has_full_home_list_ |= space.free_home_count <= space.reserved_home_count;
-  if (space.free_home_count > 0) return;
-  racks_[node.rack_index].free_size -= std::exchange(space.free_size, 0);
+void SpaceMap::CountNodeInRack(const NodeSpace& node, int sign) {
+  RackSpace& rack = racks_[node.rack_index];
+  if (node.usage.size == 0) rack.empty_node_size += sign * node.capacity;
+  rack.first_gear_size += sign * (node.usage.first_gear_size - node.usage.first_gear_archive_size);
+  rack.first_gear_archive_size += sign * node.usage.first_gear_archive_size;
 }
 
 bool SpaceMap::IsSmall(const HomeRequest& request) const {
@@ -167,59 +239,61 @@ size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
                            request.is_repair ? kRepairStripeWidth : 1});
 }
 
-SpaceMap::Fit SpaceMap::GetFit(const DiskSpace& disk, const HomeRequest& request) const {
-  if (disk.free_size < request.min_size ||
-      (!request.may_use_reserved_homes && disk.free_home_count <= disk.reserved_home_count)) {
+SpaceMap::Fit SpaceMap::GetFit(DiskId id, const Query& query) const {
+  const DiskSpace& disk = nodes_[id.node].disks[id.index];
+  if (disk.free_size < query.min_size ||
+      (!query.may_use_reserved_homes && disk.has_only_reserved_homes())) {
     return Fit::kFull;
   }
-  if (disk.free_size < request.min_size + max_run_size_) return Fit::kUsesHeadroom;
-  if (request.is_internal) return Fit::kGood;
+  if (disk.free_size < query.min_size + max_run_size_) return Fit::kUsesHeadroom;
+  if (query.is_internal) return Fit::kGood;
   // A stripe of second homes must not attract the volume's first homes.
   const auto continues_volume = [&] {
-    return disk.volume_sizes.contains(request.volume) &&
-           (disk.first_gear_size > 0 || !request.is_first_gear);
+    return query.usage.disks.contains(id) &&
+           (disk.usage.first_gear_size > 0 || !query.is_first_gear);
   };
-  const bool is_crowded = !request.is_striped &&
-                          disk.volume_sizes.size() >= kParameters.placement.max_volumes_per_disk *
-                                                          GetStripeWidth(request) &&
-                          !continues_volume();
+  const bool is_crowded =
+      !query.is_striped &&
+      disk.volume_count >= kParameters.placement.max_volumes_per_disk * query.stripe_width &&
+      !continues_volume();
   const bool is_reserved =
-      disk.is_for_small_volumes() && !IsSmall(request) &&
-      static_cast<double>(disk.small_volume_size) >
+      disk.is_for_small_volumes() && !query.is_small &&
+      static_cast<double>(disk.usage.small_volume_size) >
           kParameters.placement.reserved_disk_fill * model_.disk_costs.mean_capacity;
   return is_crowded || is_reserved ? Fit::kCrowded : Fit::kGood;
 }
 
 int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
                               bool has_partner) const {
-  if (node.used_size == 0) {
-    const bool needs_partner = !request.other_homes.empty() && !has_partner;
-    return needs_partner || model_.kind == PolicyKind::kAlwaysOn ? 0 : 2;
-  }
-  if ((2 * node.first_gear_size > node.used_size) != request.is_first_gear) return 4;
-  const bool is_archive_node = 2 * node.archive_size > node.used_size;
+  const DiskUsage& usage = node.usage;
+  if (usage.size == 0) return GetEmptyNodeMismatch(request, has_partner);
+  if ((2 * usage.first_gear_size > usage.size) != request.is_first_gear) return 4;
+  const bool is_archive_node = 2 * usage.archive_size > usage.size;
   return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? 3 : 1;
+}
+
+int SpaceMap::GetEmptyNodeMismatch(const HomeRequest& request, bool has_partner) const {
+  const bool needs_partner = !request.other_homes.empty() && !has_partner;
+  return needs_partner || model_.kind == PolicyKind::kAlwaysOn ? 0 : 2;
 }
 
 // Prefers a node with disks for volumes of this size, and then one that has the volume. Next come
 // the fewest volumes on a crowded disk, and then the smallest free space that takes all the new
 // runs, or else the largest.
-SpaceMap::LocalityRank SpaceMap::GetLocalityRank(const NodeSpace& node, const HomeRequest& request,
-                                                 Fit fit) const {
-  if (node.used_size == 0) return {true, true, 0, false, 0};
-  bool has_volume = false;
+SpaceMap::LocalityRank SpaceMap::GetLocalityRank(NodeId id, const Query& query, Fit fit) const {
+  const NodeSpace& node = nodes_[id];
+  if (node.usage.size == 0) return {true, true, 0, false, 0};
   bool has_size_class = false;
   size_t volume_count = SIZE_MAX;
   uint64_t free_size = 0;
-  for (const DiskSpace& disk : node.disks) {
-    has_volume = has_volume || disk.volume_sizes.contains(request.volume);
-    if (GetFit(disk, request) > fit) continue;
-    has_size_class = has_size_class || disk.is_for_small_volumes() == IsSmall(request);
-    volume_count = std::min(volume_count, disk.volume_sizes.size());
+  for (uint32_t index = 0; const DiskSpace& disk : node.disks) {
+    if (GetFit({id, index++}, query) > fit) continue;
+    has_size_class = has_size_class || disk.is_for_small_volumes() == query.is_small;
+    volume_count = std::min(volume_count, disk.volume_count);
     free_size += disk.free_size - std::min(disk.free_size, max_run_size_);
   }
-  const bool is_too_small = free_size < request.remaining_size;
-  return {fit == Fit::kGood && !has_size_class, !has_volume,
+  const bool is_too_small = free_size < query.remaining_size;
+  return {fit == Fit::kGood && !has_size_class, !query.HasNode(id),
           fit == Fit::kCrowded ? volume_count : 0, is_too_small,
           is_too_small ? UINT64_MAX - free_size : free_size};
 }
@@ -241,7 +315,7 @@ std::optional<size_t> SpaceMap::FindRequiredRack(const HomeRequest& request) con
 // the rack with the most empty nodes comes first.
 std::pair<double, uint64_t> SpaceMap::GetRackRank(const NodeSpace& node,
                                                   const HomeRequest& request) const {
-  if (racks_.size() < 2 || node.used_size > 0 || node.capacity == 0) return {};
+  if (racks_.size() < 2 || node.usage.size > 0 || node.capacity == 0) return {};
   const RackSpace& rack = racks_[node.rack_index];
   const uint64_t first_gear_size =
       request.is_archive ? rack.first_gear_archive_size : rack.first_gear_size;
@@ -273,41 +347,60 @@ NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
 }
 
 // Of the best policy.stripe_width disks that fit, returns the one with the least of the volume.
-uint32_t SpaceMap::SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const {
-  if (request.is_striped) return SelectStripeDisk(node, request);
-  std::vector<const DiskSpace*> disks;
-  for (const DiskSpace& disk : node.disks) {
-    if (GetFit(disk, request) == fit) disks.push_back(&disk);
+DiskId SpaceMap::SelectDisk(NodeId node, const Query& query, Fit fit) const {
+  const auto get_space = [&](DiskId id) -> const DiskSpace& {
+    return nodes_[node].disks[id.index];
+  };
+  std::vector<DiskId> disks;
+  disks.reserve(nodes_[node].disks.size());
+  for (uint32_t index = 0; index < nodes_[node].disks.size(); ++index) {
+    if (query.is_striped || GetFit({node, index}, query) == fit) disks.push_back({node, index});
   }
-  const auto has_other_class = [&](const DiskSpace* disk) {
-    return disk->first_gear_size > 0 && disk->is_for_small_volumes() != IsSmall(request) &&
-           !disk->volume_sizes.contains(request.volume);
+  if (query.is_striped) {
+    // Prefers emptier disks, so that the last volumes of a node still find space on all of them.
+    return std::ranges::min(disks, {}, [&](DiskId id) {
+      return std::tuple(GetFit(id, query), query.GetVolumeSize(id),
+                        UINT64_MAX - get_space(id).free_size);
+    });
+  }
+  const auto has_other_class = [&](DiskId id) {
+    const DiskSpace& disk = get_space(id);
+    return disk.usage.first_gear_size > 0 && disk.is_for_small_volumes() != query.is_small &&
+           !query.usage.disks.contains(id);
   };
   if (fit == Fit::kGood && !std::ranges::all_of(disks, has_other_class)) {
     std::erase_if(disks, has_other_class);
   }
-  std::ranges::stable_sort(disks, {}, [&](const DiskSpace* disk) {
-    return std::tuple(!disk->volume_sizes.contains(request.volume),
-                      fit == Fit::kCrowded ? disk->volume_sizes.size() : 0,
-                      disk->volume_sizes.empty(), UINT64_MAX - disk->free_size);
+  std::ranges::sort(disks, {}, [&](DiskId id) {
+    const DiskSpace& disk = get_space(id);
+    return std::tuple(!query.usage.disks.contains(id), fit == Fit::kCrowded ? disk.volume_count : 0,
+                      disk.volume_count == 0, UINT64_MAX - disk.free_size, id.index);
   });
-  disks.resize(std::min(disks.size(), GetStripeWidth(request)));
-  const auto get_size = [&](const DiskSpace* disk) { return disk->GetVolumeSize(request.volume); };
-  return std::ranges::min(disks, {}, get_size) - node.disks.data();
+  disks.resize(std::min(disks.size(), query.stripe_width));
+  return std::ranges::min(disks, {}, [&](DiskId id) { return query.GetVolumeSize(id); });
 }
 
-// Prefers emptier disks, so that the last volumes of a node still find space on all of them.
-uint32_t SpaceMap::SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const {
-  const auto get_rank = [&](const DiskSpace& disk) {
-    return std::tuple(GetFit(disk, request), disk.GetVolumeSize(request.volume),
-                      UINT64_MAX - disk.free_size);
-  };
-  return std::ranges::min_element(node.disks, {}, get_rank) - node.disks.begin();
+void SpaceMap::DiskUsage::Add(const DiskUsage& other, int sign) {
+  size += sign * other.size;
+  first_gear_size += sign * other.first_gear_size;
+  archive_size += sign * other.archive_size;
+  first_gear_archive_size += sign * other.first_gear_archive_size;
+  small_volume_size += sign * other.small_volume_size;
+  home_count += sign * other.home_count;
 }
 
-uint64_t SpaceMap::DiskSpace::GetVolumeSize(VolumeId volume) const {
-  const auto entry = volume_sizes.find(volume);
-  return entry == volume_sizes.end() ? 0 : entry->second;
+uint64_t SpaceMap::DiskSpace::ComputeFreeSize() const {
+  return usage.home_count >= max_home_count ? 0 : capacity - std::min(capacity, usage.size);
+}
+
+bool SpaceMap::Query::HasNode(NodeId node) const {
+  const auto found = usage.disks.lower_bound({node, 0});
+  return found != usage.disks.end() && found->first.node == node;
+}
+
+uint64_t SpaceMap::Query::GetVolumeSize(DiskId disk) const {
+  const auto found = usage.disks.find(disk);
+  return found == usage.disks.end() ? 0 : found->second.size;
 }
 
 }  // namespace spindown

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
+#include <boost/container/flat_map.hpp>
 
 #include <map>
 #include <optional>
@@ -27,22 +29,51 @@ struct HomeRequest {
   bool may_use_reserved_homes = true;   // See GetReservedHomeCount.
 };
 
-// The space of all disks during one placement decision. It fills servers one after another, each
-// with one gear of either archives or other volumes, and mirrors a server to one partner: then the
-// fewest servers hold a full copy, and one boot replaces a failed server. It takes the empty
-// servers from each rack in turn.
+// The space of all disks. It fills servers one after another, each with one gear of either archives
+// or other volumes, and mirrors a server to one partner: then the fewest servers hold a full copy,
+// and one boot replaces a failed server. It takes the empty servers from each rack in turn.
+//
+// Every total is the sum of the VolumeUsages, so it does not depend on the order of the updates.
 class SpaceMap {
  public:
+  struct DiskUsage {
+    uint64_t size = 0;
+    uint64_t first_gear_size = 0;
+    uint64_t archive_size = 0;
+    uint64_t first_gear_archive_size = 0;
+    uint64_t small_volume_size = 0;
+    uint64_t home_count = 0;
+
+    // `sign` is 1 or -1.
+    void Add(const DiskUsage& other, int sign);
+  };
+  struct VolumeUsage {
+    boost::container::flat_map<DiskId, DiskUsage> disks;
+    // The bytes of the first node that the second one mirrors.
+    boost::container::flat_map<std::pair<NodeId, NodeId>, uint64_t> mirrored_sizes;
+  };
+
+  // Has no nodes and no volumes.
+  explicit SpaceMap(const ClusterModel& model) : model_(model) {}
+  // Has the nodes and the volumes of `model`.
   SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
            std::span<const DiskId> lost_disks);
+
+  // Requires that the model has the nodes of `cluster`.
+  void UpdateNodes(const ClusterObservation& cluster, std::span<const DiskId> lost_disks);
+  void SetVolume(const VolumeRecord& record, const VolumeLayout& layout);
+  void EraseVolume(VolumeId id) { SetVolumeUsage(id, {}); }
+  const VolumeUsage& GetVolumeUsage(VolumeId id) const;
+  void SetVolumeUsage(VolumeId id, VolumeUsage usage);
 
   // The largest run. Each disk keeps this much free for moves, while the cluster has other space.
   uint64_t max_run_size() const { return max_run_size_; }
   bool AcceptsHomes(DiskId disk) const { return nodes_[disk.node].disks[disk.index].accepts_homes; }
   // True if a disk has at most its reserved homes left.
-  bool has_full_home_list() const { return has_full_home_list_; }
+  bool HasFullHomeList() const;
   // 0 for a disk that accepts no homes, or whose home list is full.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
+  uint64_t GetUsedSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].usage.size; }
 
   // True if `node` shares a failure domain with none of `homes`.
   bool IsSeparate(NodeId node, std::span<const DiskId> homes) const;
@@ -56,15 +87,20 @@ class SpaceMap {
  private:
   struct DiskSpace {
     bool accepts_homes = false;
-    uint64_t free_size = 0;
-    uint64_t free_home_count = 0;
+    uint64_t capacity = 0;
+    uint64_t max_home_count = 0;
     uint64_t reserved_home_count = 0;
-    std::map<VolumeId, uint64_t> volume_sizes;
-    uint64_t first_gear_size = 0;
-    uint64_t small_volume_size = 0;
+    uint64_t free_size = 0;
+    size_t volume_count = 0;
+    DiskUsage usage;
 
-    uint64_t GetVolumeSize(VolumeId volume) const;
-    bool is_for_small_volumes() const { return 2 * small_volume_size > first_gear_size; }
+    uint64_t ComputeFreeSize() const;
+    bool has_only_reserved_homes() const {
+      return usage.home_count + reserved_home_count >= max_home_count;
+    }
+    bool is_for_small_volumes() const {
+      return 2 * usage.small_volume_size > usage.first_gear_size;
+    }
   };
   struct RackSpace {
     uint64_t capacity = 0;
@@ -77,33 +113,43 @@ class SpaceMap {
     size_t rack_index = 0;
     uint64_t capacity = 0;
     std::vector<DiskSpace> disks;
-    uint64_t used_size = 0;
-    uint64_t first_gear_size = 0;
-    uint64_t archive_size = 0;
-    std::map<NodeId, uint64_t> mirrored_sizes;
+    DiskUsage usage;
+    boost::container::flat_map<NodeId, uint64_t> mirrored_sizes;
+  };
+  // A request, with what follows from it for every disk.
+  struct Query : HomeRequest {
+    const VolumeUsage& usage;
+    bool is_small = false;
+    size_t stripe_width = 1;
+
+    bool HasNode(NodeId node) const;
+    uint64_t GetVolumeSize(DiskId disk) const;
   };
   // How well a disk fits a request, from best to worst.
   enum class Fit : uint8_t { kGood, kCrowded, kUsesHeadroom, kFull };
   using LocalityRank = std::tuple<bool, bool, size_t, bool, uint64_t>;
 
-  void AddUsage(const HomeRequest& request, DiskId disk, uint64_t size);
-  void AddHomes(DiskId disk, uint64_t home_count);
-  Fit GetFit(const DiskSpace& disk, const HomeRequest& request) const;
+  DiskUsage MakeUsage(const HomeRequest& request, uint64_t size, uint64_t home_count) const;
+  // In these three, `sign` is 1 or -1.
+  void CountVolume(const VolumeUsage& usage, int sign);
+  void CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign);
+  void CountNodeInRack(const NodeSpace& node, int sign);
+  Fit GetFit(DiskId id, const Query& query) const;
   int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
+  int GetEmptyNodeMismatch(const HomeRequest& request, bool has_partner) const;
   std::optional<size_t> FindRequiredRack(const HomeRequest& request) const;
   std::pair<double, uint64_t> GetRackRank(const NodeSpace& node, const HomeRequest& request) const;
-  LocalityRank GetLocalityRank(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
+  LocalityRank GetLocalityRank(NodeId id, const Query& query, Fit fit) const;
   bool IsSmall(const HomeRequest& request) const;
   size_t GetStripeWidth(const HomeRequest& request) const;
   NodeId FindPartner(const HomeRequest& request) const;
-  uint32_t SelectDisk(const NodeSpace& node, const HomeRequest& request, Fit fit) const;
-  uint32_t SelectStripeDisk(const NodeSpace& node, const HomeRequest& request) const;
+  DiskId SelectDisk(NodeId node, const Query& query, Fit fit) const;
 
   const ClusterModel& model_;
-  uint64_t max_run_size_;
-  bool has_full_home_list_ = false;
-  std::vector<NodeSpace> nodes_;  // Indexed by node ID.
-  std::vector<RackSpace> racks_;  // A cluster without racks has one.
+  uint64_t max_run_size_ = 0;
+  std::vector<NodeSpace> nodes_;                        // Indexed by node ID.
+  std::vector<RackSpace> racks_;                        // A cluster without racks has one.
+  absl::flat_hash_map<VolumeId, VolumeUsage> volumes_;  // Never iterated.
 };
 
 }  // namespace spindown

@@ -64,13 +64,13 @@ void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
 
 }  // namespace
 
-VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
+VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const VolumeState& state,
                                std::vector<double> run_read_shares) {
-  const std::vector<RunPlacement>& runs = volume.record.runs;
+  const std::vector<RunPlacement>& runs = record.runs;
   VolumeLayout layout = {.run_read_shares = std::move(run_read_shares)};
   for (size_t index = 0; index < runs.size(); ++index) {
     std::span<const HomeRecord> homes;
-    if (index < volume.state.runs.size()) homes = volume.state.runs[index].homes;
+    if (index < state.runs.size()) homes = state.runs[index].homes;
     AddFootprints(runs[index], homes, layout);
 
     HomeGroup group = BuildHomeGroup(runs[index], homes);
@@ -81,8 +81,8 @@ VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
     if (merged == layout.groups.end()) merged = layout.groups.insert(merged, std::move(group));
     merged->read_share += layout.run_read_shares[index];
     if (runs[index].is_internal()) continue;
-    merged->share += static_cast<double>(runs[index].range.length) /
-                     static_cast<double>(volume.record.GetPlacedSize());
+    merged->share +=
+        static_cast<double>(runs[index].range.length) / static_cast<double>(record.GetPlacedSize());
   }
   return layout;
 }

@@ -34,7 +34,7 @@ struct VolumeLayout {
   std::vector<double> run_read_shares;
 };
 
-VolumeLayout BuildVolumeLayout(const VolumeObservation& volume,
+VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const VolumeState& state,
                                std::vector<double> run_read_shares);
 
 }  // namespace spindown

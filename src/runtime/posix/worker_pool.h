@@ -30,6 +30,13 @@ class WorkerPool {
              .complete = [promise, result] { promise.SetValue(std::move(**result)); }});
     return promise.GetFuture();
   }
+  // Like Call. After a cancellation `function` may still run.
+  Task<> Run(std::function<void()> function) {
+    co_await Call([owned_function = std::move(function)] {
+      owned_function();
+      return true;
+    });
+  }
 
  private:
   struct Job {

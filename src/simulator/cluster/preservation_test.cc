@@ -129,9 +129,6 @@ class ReclaimBlockingPolicy final : public PowerPolicy {
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
     return policy_->PreviewCap(cluster, cap);
   }
-  RunPlacer MakeRunPlacer(const ClusterObservation& cluster) override {
-    return policy_->MakeRunPlacer(cluster);
-  }
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override {
     return policy_->PlanMoves(cluster, lost_disks);

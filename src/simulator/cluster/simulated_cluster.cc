@@ -68,7 +68,11 @@ struct SimulatedCluster::ControllerProcess {
                     .metadata = metadata,
                     .bmc = bmc,
                     .config = cluster.config(),
-                    .make_policy = cluster.options_.make_policy}) {}
+                    .make_policy = cluster.options_.make_policy,
+                    .run_job = [this, &cluster](std::function<void()> job) {
+                      return RunJobWithDelay(process.clock(), cluster.options_.plan_duration,
+                                             std::move(job));
+                    }}) {}
 
   VirtualProcess process;
   MemoryMetadataStore metadata;

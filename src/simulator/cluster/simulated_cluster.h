@@ -23,6 +23,7 @@ struct SimulatedClusterOptions {
   std::vector<std::string> racks;
   std::optional<Duration> bmc_state_lag;  // See SimulatedServerOptions.
   NodeFactory make_node;                  // Likewise.
+  Duration plan_duration{};               // Of each call of the policy.
 };
 
 // Servers, controllers and a metadata store in one VirtualWorld, which must outlive the cluster.

@@ -1,0 +1,52 @@
+#include "controller/testing/controller_fixture.h"
+
+namespace spindown {
+namespace {
+
+using PlannerTest = ControllerFixture;
+
+TEST_F(PlannerTest, FailoverDoesNotWaitForASlowPlan) {
+  const VolumeId volume = CreateVolume();
+  job_duration = 1min;
+  ASSERT_TRUE(world.RunUntil([&] { return GetLeader().planner().is_planning(); }, 10s));
+  const uint64_t plan_count = GetLeader().planner().plan_count();
+  GetServer(1).Crash();
+  ASSERT_TRUE(world.RunUntil(
+      [&] {
+        return GetLeader().cluster().IsServing(GetLeader().cluster().volumes().at(volume)) &&
+               GetEpoch(volume).epoch == 2;
+      },
+      2s));
+  EXPECT_EQ(GetLeader().planner().plan_count(), plan_count);
+  EXPECT_EQ(CountEvents("leader_elected"), 1);
+}
+
+TEST_F(PlannerTest, VolumesAreCreatedAndDeletedDuringAPlan) {
+  const VolumeId deleted = CreateVolume("deleted");
+  job_duration = 3s;
+  ASSERT_TRUE(world.RunUntil([&] { return GetLeader().planner().is_planning(); }, 10s));
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(deleted)));
+  const VolumeId created = CreateVolume("deleted");
+  EXPECT_THAT(GetLeader().plan().volumes, testing::ElementsAre(testing::Key(created)));
+  EXPECT_THAT(GetServer(1).reports, testing::ElementsAre(testing::Key(created)));
+}
+
+TEST_F(PlannerTest, PlanThatPrecedesASleepCommandDoesNotEndIt) {
+  const VolumeId volume = CreateVolume();
+  job_duration = 3s;
+  ASSERT_TRUE(world.RunUntil([&] { return GetLeader().planner().is_planning(); }, 10s));
+  ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(volume, true)));
+  EXPECT_EQ(GetLeader().plan().volumes.at(volume).power_state, VolumePowerState::kSleeping);
+}
+
+TEST_F(PlannerTest, LeaderIsReplacedDuringAPlan) {
+  const VolumeId volume = CreateVolume();
+  job_duration = 3s;
+  ASSERT_TRUE(world.RunUntil([&] { return GetLeader().planner().is_planning(); }, 10s));
+  ReplaceLeader();
+  CreateVolume("later");
+  EXPECT_EQ(GetEpoch(volume).epoch, 1);
+}
+
+}  // namespace
+}  // namespace spindown

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "controller/state/cluster_state.h"
+#include "policy/power_policy.h"
+#include "runtime/future.h"
+
+namespace spindown {
+
+// Calls `job`, possibly on another thread, and completes when it has returned. Jobs never overlap.
+// After a cancellation the job may still run.
+using JobRunner = std::function<Task<>(std::function<void()> job)>;
+
+// A JobRunner that blocks the event loop. In virtual time the job takes no time.
+Task<> RunJobInline(std::function<void()> job);
+// Models another thread in virtual time: the result is `duration` old when it arrives.
+Task<> RunJobWithDelay(Clock& clock, Duration duration, std::function<void()> job);
+
+// Runs the calls of a PowerPolicy one after another, beside the event loop. They see a copy of the
+// ClusterObservation, which costs only the volumes that have changed since the previous call.
+class PolicyWorker {
+ public:
+  // What a job may access. It outlives a job whose PolicyWorker is destroyed.
+  struct Context {
+    std::unique_ptr<PowerPolicy> policy;
+    // One consistent state, from a time after the call of StartJob.
+    ClusterObservation observation;
+  };
+
+  PolicyWorker(Clock& clock, Clock& model_clock, ClusterState& cluster, JobRunner run_job)
+      : clock_(clock), model_clock_(model_clock), cluster_(cluster), run_job_(std::move(run_job)) {}
+
+  // Queues `job(Context&)`, which must own everything else that it accesses.
+  template <typename Job, typename T = std::invoke_result_t<Job&, Context&>>
+  Future<T> StartJob(Job job) {
+    const Promise<T> promise;
+    tasks_.Spawn(RunJob(std::move(job), promise));
+    return promise.GetFuture();
+  }
+
+ private:
+  template <typename Job, typename T>
+  Task<> RunJob(Job job, Promise<T> promise) {
+    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    co_await UpdateObservation();
+    const auto result = std::make_shared<std::optional<T>>();
+    std::function<void()> call = [owned_job = std::move(job), context = context_, result] mutable {
+      result->emplace(owned_job(*context));
+    };
+    co_await run_job_(std::move(call));
+    promise.SetValue(std::move(**result));
+  }
+  Task<> UpdateObservation();
+  void CopyVolume(VolumeId id);
+
+  Clock& clock_;
+  Clock& model_clock_;
+  ClusterState& cluster_;
+  JobRunner run_job_;
+  VolumeIdSet& changes_ = cluster_.SubscribeToVolumes();
+  std::shared_ptr<Context> context_ = std::make_shared<Context>();
+  Semaphore mutex_{1};
+  TaskScope tasks_;
+};
+
+}  // namespace spindown

@@ -1,0 +1,71 @@
+#include "controller/state/space_allocator.h"
+
+#include "controller/state/time_slicer.h"
+
+namespace spindown {
+
+SpaceAllocator::Reservation::~Reservation() {
+  for (const VolumeId id : ids_) {
+    allocator_.reserved_ids_.erase(id);
+    allocator_.changes_.insert(id);
+  }
+}
+
+RunPlacer SpaceAllocator::Reservation::GetRunPlacer() {
+  return [this](const VolumeRecord& volume) {
+    ++allocator_.placement_count_;
+    return GetPlacer(volume.id).PlaceRuns(volume);
+  };
+}
+
+void SpaceAllocator::Reservation::ReserveRecord(const VolumeEntry& volume,
+                                                const VolumeRecord& record) {
+  GetPlacer(volume.id()).SetVolume(record, volume.observation.state);
+}
+
+uint64_t SpaceAllocator::Reservation::GetUsedSize(DiskId disk) {
+  return GetPlacer(std::nullopt).GetUsedSize(disk);
+}
+
+Placer& SpaceAllocator::Reservation::GetPlacer(std::optional<VolumeId> id) {
+  if (!std::exchange(is_placer_updated_, true) || !allocator_.changes_.empty()) {
+    allocator_.UpdatePlacer();
+  }
+  if (id && ids_.insert(*id).second) SPINDOWN_CHECK(allocator_.reserved_ids_.insert(*id).second);
+  return *allocator_.placer_;
+}
+
+Task<> SpaceAllocator::SetPlacer(std::unique_ptr<Placer> placer) {
+  SPINDOWN_CHECK(reserved_ids_.empty());
+  placer_.reset();
+  changes_.clear();
+  placer->UpdateNodes(cluster_.observation(), plan_);
+  TimeSlicer slicer(clock_);
+  const auto& volumes = cluster_.observation().volumes;
+  for (auto volume = volumes.begin(); volume != volumes.end();) {
+    const VolumeId id = volume->first;
+    // A volume that has changed meanwhile can name a new node.
+    if (!changes_.contains(id)) placer->SetVolume(volume->second.record, volume->second.state);
+    if (slicer.ShouldYield()) co_await slicer.Yield();
+    volume = volumes.upper_bound(id);
+  }
+  placer_ = std::move(placer);
+}
+
+void SpaceAllocator::UpdateVolumes() {
+  if (placer_ != nullptr && !changes_.empty()) UpdatePlacer();
+}
+
+void SpaceAllocator::UpdatePlacer() {
+  placer_->UpdateNodes(cluster_.observation(), plan_);
+  for (const VolumeId id : std::exchange(changes_, {})) {
+    if (reserved_ids_.contains(id)) continue;
+    if (const VolumeEntry* const volume = cluster_.FindVolume(id)) {
+      placer_->SetVolume(volume->record(), volume->observation.state);
+    } else {
+      placer_->EraseVolume(id);
+    }
+  }
+}
+
+}  // namespace spindown

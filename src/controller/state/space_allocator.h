@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "controller/state/cluster_state.h"
+#include "policy/placement/placer.h"
+
+namespace spindown {
+
+// Keeps a Placer equal to the committed records plus those that operations are about to commit, so
+// that concurrent operations never take the same space.
+class SpaceAllocator {
+ public:
+  // Holds space from a placement until its record is applied or given up. Its owner must hold the
+  // locks of the volumes for that long.
+  class Reservation {
+   public:
+    explicit Reservation(SpaceAllocator& allocator) : allocator_(allocator) {}
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation();
+
+    // It must not outlive this object.
+    RunPlacer GetRunPlacer();
+    // Holds the space of `record`, which is a modified copy of the record of `volume`.
+    void ReserveRecord(const VolumeEntry& volume, const VolumeRecord& record);
+    // See Placer.
+    uint64_t GetUsedSize(DiskId disk);
+
+   private:
+    // Brings the placer up to date at the first call, and protects the space of `id`.
+    Placer& GetPlacer(std::optional<VolumeId> id);
+
+    SpaceAllocator& allocator_;
+    bool is_placer_updated_ = false;
+    std::set<VolumeId> ids_;
+  };
+
+  SpaceAllocator(Clock& clock, ClusterState& cluster, const PowerPlan& plan)
+      : clock_(clock), cluster_(cluster), plan_(plan) {}
+
+  // Fills `placer` in slices, and then uses it. Precedes the first Reservation, and excludes all.
+  Task<> SetPlacer(std::unique_ptr<Placer> placer);
+  // Applies the changes of volumes now, so that the next Reservation has few left.
+  void UpdateVolumes();
+  // Increases with each call of a RunPlacer.
+  uint64_t placement_count() const { return placement_count_; }
+
+ private:
+  void UpdatePlacer();
+
+  Clock& clock_;
+  ClusterState& cluster_;
+  const PowerPlan& plan_;
+  VolumeIdSet& changes_ = cluster_.SubscribeToVolumes(VolumeChange::kHomes);
+  std::unique_ptr<Placer> placer_;
+  std::set<VolumeId> reserved_ids_;
+  uint64_t placement_count_ = 0;
+};
+
+}  // namespace spindown

@@ -1,0 +1,41 @@
+#include "policy/policy_test_fixture.h"
+
+namespace spindown {
+namespace {
+
+using LogPlannerTest = PolicyFixture;
+
+TEST_F(LogPlannerTest, NextPolicyKeepsTheManagersAndLogPairsOfEveryVolume) {
+  StartCluster(24, 12);
+  for (int count = 0; count < 96; ++count) read_rates_[CreateVolume(400 * kGiB)] = 10;
+  const auto run_with_writes = [&](Duration duration) {
+    for (; duration > 0s; duration -= kStep) {
+      for (auto& [id, volume] : cluster_.volumes) volume.report.counters.write_count += 5 * id * 2;
+      RunFor(kStep);
+    }
+  };
+  run_with_writes(1h);
+  const PowerPlan previous = plan_;
+  ASSERT_GT(previous.roles.log_groups.size(), 2);
+
+  const std::unique_ptr<PowerPolicy> previous_policy =
+      std::exchange(policy_, MakePowerPolicy(config_));
+  policy_->RestoreRoles(previous.roles);
+  for (auto& [id, volume] : cluster_.volumes) {
+    policy_->RestoreHistory(id, previous_policy->SaveHistory(id));
+    volume.manager_hold_end = cluster_.time + 15min;
+    for (const LogPair& pair : previous.volumes.at(id).log_pairs) {
+      volume.state.streams.push_back({.members = {StreamMember{pair[0]}, StreamMember{pair[1]}}});
+    }
+  }
+  for (int minute = 0; minute < 45; ++minute) {
+    run_with_writes(minute == 0 ? kStep : 1min);
+    for (const auto& [id, expected] : previous.volumes) {
+      ASSERT_EQ(plan_.volumes.at(id).log_pairs, expected.log_pairs) << "minute=" << minute;
+      ASSERT_EQ(plan_.volumes.at(id).manager, expected.manager) << "minute=" << minute;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace spindown
