@@ -36,6 +36,11 @@ paths:
       operationId: getMetrics
       summary: Prometheus metrics. Never redirected.
       x-role: read-only
+      parameters:
+        - name: volume_limit
+          in: query
+          description: With more volumes, only the urgent ones have series of their own.
+          schema: {type: integer, minimum: 0, default: 2500}
       responses:
         "200":
           description: Success.
@@ -48,6 +53,10 @@ paths:
       summary: The whole cluster. Wakes no disk.
       x-role: read-only
       parameters:
+        - name: volume_limit
+          in: query
+          description: The most entries of `volumes`. Urgent volumes take precedence.
+          schema: {type: integer, minimum: 0}
         - $ref: "#/components/parameters/Cached"
       responses:
         "200":
@@ -208,9 +217,12 @@ paths:
   /v1/volumes:
     get:
       operationId: listVolumes
-      summary: All volumes.
+      summary: The volumes, by ascending ID.
       x-role: read-only
       parameters:
+        - $ref: "#/components/parameters/PageAfter"
+        - $ref: "#/components/parameters/PageLimit"
+        - {name: name_contains, in: query, description: Ignores case., schema: {type: string}}
         - $ref: "#/components/parameters/Cached"
       responses:
         "200":
@@ -298,6 +310,9 @@ paths:
       operationId: listSnapshots
       summary: The snapshots of all volumes.
       x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/PageAfter"
+        - $ref: "#/components/parameters/PageLimit"
       responses:
         "200":
           description: Success.
@@ -839,6 +854,10 @@ paths:
         - $ref: "#/components/parameters/From"
         - $ref: "#/components/parameters/To"
         - $ref: "#/components/parameters/Format"
+        - name: volumes
+          in: query
+          description: With false, the array `volumes` is empty.
+          schema: {type: boolean, default: true}
       responses:
         "200":
           description: Success.
@@ -891,6 +910,16 @@ components:
       description: A sequence number. Without it, the newest events are returned.
       schema: {type: integer, minimum: 0}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
+    PageAfter:
+      name: after
+      in: query
+      description: The `next_after` of the previous page.
+      schema: {type: integer, minimum: 0, default: 0}
+    PageLimit:
+      name: limit
+      in: query
+      description: A page ends after the volume that reaches this count. Unlimited by default.
+      schema: {type: integer, minimum: 1}
     From:
       name: from
       in: query
@@ -984,6 +1013,19 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
         volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        volume_summary:
+          type: object
+          description: Of all volumes, whatever `volume_limit`.
+          additionalProperties: false
+          required: [count, state_counts, waiting_count, unhealthy_count, lost_record_count,
+                     offloaded_bytes]
+          properties:
+            count: {type: integer}
+            state_counts: {type: object, additionalProperties: {type: integer}}
+            waiting_count: {type: integer, description: Blocked or recovering.}
+            unhealthy_count: {type: integer, description: "Blocked, degraded, or with data in one rack."}
+            lost_record_count: {type: integer, description: The volumes with `has_lost_records`.}
+            offloaded_bytes: {type: integer}
         certificate:
           type: [object, "null"]
           description: The host whose certificate expires first.
@@ -1164,6 +1206,7 @@ components:
       additionalProperties: false
       required: [volumes]
       properties:
+        next_after: {type: [integer, "null"], description: Null on the last page.}
         volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
     Volume:
       type: object
@@ -1217,6 +1260,7 @@ components:
       type: object
       required: [snapshots]
       properties:
+        next_after: {type: [integer, "null"], description: Null on the last page.}
         snapshots:
           type: array
           items:
@@ -1496,4 +1540,5 @@ components:
         kwh: {type: [number, "null"], description: Null if nothing was metered.}
         estimated_baseline_kwh: {type: [number, "null"]}
         estimated_saving_percent: {type: [number, "null"]}
+        is_deleted: {type: boolean, description: Only for volumes. A later one can have its name.}
         unmetered_hours: {type: number, description: Only for servers and their sum.}

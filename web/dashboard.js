@@ -4,8 +4,9 @@ import { TokenError, fetchJson, hasToken, storeToken } from "./api.js";
 import { createElement, formatDateTime, formatTime, getElement, renderEvents } from "./display.js";
 import { refreshEnergy } from "./energy.js";
 import { renderOverview } from "./overview.js";
-import { refreshVolumeDetails, renderVolumes } from "./volumes.js";
+import { MAX_VOLUME_COUNT, refreshVolumeDetails, showVolumes } from "./volumes.js";
 
+const STATUS_PATH = `v1/status?cached=true&volume_limit=${MAX_VOLUME_COUNT}`;
 const POLL_INTERVAL_MS = 3000;
 const MAX_DATA_AGE_MS = 5000;
 const MAX_ALERT_DETAIL_COUNT = 5;
@@ -32,7 +33,7 @@ function createBanner({ severity, summary, details }) {
 
 async function renderDashboard() {
   const [status, timeline, { events }, { alerts }, health] = await Promise.all(
-    ["v1/status?cached=true", "v1/timeline", "v1/events", "v1/alerts", "v1/health"].map(fetchJson),
+    [STATUS_PATH, "v1/timeline", "v1/events", "v1/alerts", "v1/health"].map(fetchJson),
   );
   // Without etcd, the alerts of an unconfirmed leader are the only information.
   const isCurrent = health.is_term_confirmed;
@@ -43,7 +44,7 @@ async function renderDashboard() {
   getElement("summary").textContent = `policy ${status.policy}, ${age}`;
   getElement("alerts").replaceChildren(...alerts.map(createBanner));
   renderOverview(status, timeline);
-  renderVolumes(status.volumes);
+  showVolumes(status);
   renderEvents("events", events);
   refreshEnergy();
   if (!isCurrent) throw new Error("etcd has not confirmed that this controller is the leader");

@@ -53,7 +53,7 @@ function showError(error) {
 
 async function loadReport() {
   const query = String(chosenDates);
-  const [result] = await Promise.allSettled([fetchJson(`v1/power/report?${query}`)]);
+  const [result] = await Promise.allSettled([fetchJson(`v1/power/report?volumes=false&${query}`)]);
   if (query !== String(chosenDates)) return;
   showError(result.reason);
   getElement("energy-report").hidden = !result.value;

@@ -108,15 +108,13 @@ function renderPower(power, samples) {
   );
 }
 
-function renderLatency({ volumes, gateways }, { samples, target_percentile, target_latency_ms }) {
+function renderLatency(status, { samples, target_percentile, target_latency_ms }) {
   const latency = samples.at(-1).read_latency_ms;
-  const waitingCount = volumes.filter(
-    (volume) => volume.blocked_reason || volume.state === "recovering",
-  ).length;
-  const waitNote = waitingCount > 0 ? `; ${waitingCount} of ${volumes.length} volumes wait` : "";
+  const { count, waiting_count: waitingCount } = status.volume_summary;
+  const waitNote = waitingCount > 0 ? `; ${waitingCount} of ${count} volumes wait` : "";
   // Only completed reads have a latency.
   let stoppage = waitingCount > 0 ? "waiting" : null;
-  if (gateways.every((gateway) => gateway.pid === null)) stoppage = "no gateway";
+  if (status.gateways.every((gateway) => gateway.pid === null)) stoppage = "no gateway";
   renderCard(
     "latency",
     latency === null ? (stoppage ?? "no reads") : formatLatency(latency),
@@ -131,19 +129,19 @@ function renderLatency({ volumes, gateways }, { samples, target_percentile, targ
   });
 }
 
-function renderStorage({ nodes, volumes, repair, capacity }, samples) {
+function renderStorage({ nodes, volume_summary, repair, capacity }, samples) {
   const fill = Math.max(0, ...nodes.map((node) => node.log_fill_fraction));
-  const offloadedBytes = volumes.reduce((sum, volume) => sum + volume.offloaded_bytes, 0);
+  const offloadedBytes = volume_summary.offloaded_bytes;
   renderCard("logs", formatPercent(fill), `${formatBytes(offloadedBytes)} off-loaded`, fill > 0.9);
   renderChart("logs", samples, {
     getValue: (sample) => sample.log_fill_fraction,
     getLimit: () => 1,
     format: formatPercent,
   });
-  const states = countValues(volumes.map((volume) => volume.state));
+  const states = Object.entries(volume_summary.state_counts).filter(([, count]) => count > 0);
   renderCard(
     "volume-states",
-    volumes.length,
+    volume_summary.count,
     states.map(([state, count]) => `${count} ${state}`).join(", "),
   );
   renderCard(

@@ -12,21 +12,36 @@ import {
   renderTable,
 } from "./display.js";
 
+export const MAX_VOLUME_COUNT = 500;
+
 const dialog = getElement("volume-dialog");
-let volumes = [];
+let clusterStatus = null;
 let maxRowCount = 100;
 let selectedName = null;
 
 const describeProgress = ({ blocked_reason, repair_status }) =>
   [blocked_reason, repair_status && `repair ${repair_status}`].filter(Boolean).join("; ");
 
-export function renderVolumes(currentVolumes = volumes) {
-  volumes = currentVolumes;
+const getFilter = () => getElement("volume-filter").value.trim().toLowerCase();
+
+// The status of a large cluster has only the most urgent volumes, so the controller searches.
+export async function showVolumes(status = clusterStatus) {
+  clusterStatus = status;
+  const filter = getFilter();
+  if (!filter || status.volumes.length >= status.volume_summary.count) {
+    return renderVolumes(status.volumes);
+  }
+  const query = new URLSearchParams({ cached: true, limit: MAX_VOLUME_COUNT, name_contains: filter });
+  const [{ value }] = await Promise.allSettled([fetchJson(`v1/volumes?${query}`)]);
+  if (value && filter === getFilter()) renderVolumes(value.volumes);
+}
+
+function renderVolumes(volumes) {
   // A row that is replaced while it is pressed gets no click event.
   if (getElement("volumes").matches(":active")) return;
   const getUrgency = (volume) =>
     (volume.blocked_reason ? 4 : 0) + volume.replicas - volume.redundancy;
-  const filter = getElement("volume-filter").value.trim().toLowerCase();
+  const filter = getFilter();
   const matches = volumes
     .filter((volume) => volume.name.toLowerCase().includes(filter))
     .sort((a, b) => getUrgency(b) - getUrgency(a) || a.name.localeCompare(b.name));
@@ -46,7 +61,8 @@ export function renderVolumes(currentVolumes = volumes) {
     button.classList.add("link");
     if (button.title === focusedName) button.focus({ preventScroll: true });
   }
-  getElement("volume-count").textContent = `${rows.length} of ${volumes.length} volumes`;
+  const { count } = clusterStatus.volume_summary;
+  getElement("volume-count").textContent = `${rows.length} of ${count} volumes`;
   getElement("show-all-volumes").hidden = rows.length === matches.length;
 }
 
@@ -114,8 +130,8 @@ getElement("volumes").addEventListener("click", (event) => {
   dialog.showModal();
   refreshVolumeDetails();
 });
-getElement("volume-filter").addEventListener("input", () => renderVolumes());
+getElement("volume-filter").addEventListener("input", () => showVolumes());
 getElement("show-all-volumes").addEventListener("click", () => {
   maxRowCount = Infinity;
-  renderVolumes();
+  showVolumes();
 });

@@ -114,6 +114,22 @@ void ClientOptions::Print(const ApiJson& response, const ResponsePrinter& print)
   }
 }
 
+Result<ApiJson> ClientOptions::FetchPages(const std::string& path, const std::string& field,
+                                          bool is_cached) const {
+  SPINDOWN_ASSIGN_OR_RETURN(const auto client, Connect());
+  ApiJson elements = ApiJson::array();
+  for (ApiJson after = 0; !after.is_null(); is_cached = true) {
+    SPINDOWN_ASSIGN_OR_RETURN(
+        ApiJson page, client->Call({.target = fmt::format("{}?limit={}&after={}&cached={}", path,
+                                                          kPageSize, after.dump(), is_cached)}));
+    for (ApiJson& element : page.at(field)) elements.push_back(std::move(element));
+    after = page.value("next_after", ApiJson());
+  }
+  ApiJson response;
+  response[field] = std::move(elements);
+  return response;
+}
+
 Result<> ClientOptions::CallAndPrint(const ApiRequest& request,
                                      const ResponsePrinter& print) const {
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, Call(request));

@@ -13,6 +13,8 @@ using ResponsePrinter = std::function<void(const ApiJson& response)>;
 
 // The options that every command of the HTTP API shares.
 struct ClientOptions {
+  static constexpr size_t kPageSize = 2000;
+
   std::string directory;
   std::string endpoints;
   std::string token_file;
@@ -27,6 +29,9 @@ struct ClientOptions {
   // Prints `response` as JSON with --json, and through `print` otherwise.
   void Print(const ApiJson& response, const ResponsePrinter& print) const;
   Result<> CallAndPrint(const ApiRequest& request, const ResponsePrinter& print) const;
+  // Concatenates the array `field` of all pages of `path`.
+  Result<ApiJson> FetchPages(const std::string& path, const std::string& field,
+                             bool is_cached = false) const;
 };
 
 template <typename Options>

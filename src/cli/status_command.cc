@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include "base/result_macros.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
 #include "cli/status_output.h"
@@ -6,7 +9,16 @@ namespace spindown {
 namespace {
 
 Result<> ShowStatus(const ClientOptions& options) {
-  return options.CallAndPrint({.target = "/v1/status"}, PrintStatus);
+  const size_t limit = options.should_print_json ? ClientOptions::kPageSize : kMaxStatusRowCount;
+  SPINDOWN_ASSIGN_OR_RETURN(
+      ApiJson status, options.Call({.target = fmt::format("/v1/status?volume_limit={}", limit)}));
+  if (options.should_print_json && status.at("volumes").size() == limit) {
+    SPINDOWN_ASSIGN_OR_RETURN(ApiJson list,
+                              options.FetchPages("/v1/volumes", "volumes", /*is_cached=*/true));
+    status["volumes"] = std::move(list.at("volumes"));
+  }
+  options.Print(status, PrintStatus);
+  return {};
 }
 
 }  // namespace

@@ -136,30 +136,37 @@ bool IsVolumeUnhealthy(const ApiJson& volume) {
          !FormatValue(volume.at("blocked_reason")).empty();
 }
 
-struct StatusSection {
-  const char* field;
-  const char* state_field;
-  const char* list_command;
-  bool (*is_unhealthy)(const ApiJson& row);
-  void (*print_table)(const ApiJson& response);
-};
-
-// Reduces a long table to its unhealthy rows.
-void PrintStatusSection(const ApiJson& status, const StatusSection& section) {
-  constexpr size_t kMaxRowCount = 40;
-  const ApiJson& rows = status.at(section.field);
-  fmt::print("\n");
-  if (rows.size() <= kMaxRowCount) {
-    section.print_table(status);
-    return;
-  }
-  ApiJson unhealthy_rows = ApiJson::array();
+ApiJson SelectRows(const ApiJson& rows, bool (*is_selected)(const ApiJson& row)) {
+  ApiJson selected_rows = ApiJson::array();
   for (const ApiJson& row : rows) {
-    if (section.is_unhealthy(row)) unhealthy_rows.push_back(row);
+    if (is_selected(row)) selected_rows.push_back(row);
   }
-  fmt::print("{} {}: {}. Unhealthy: {}. `spindown {}` shows all.\n", rows.size(), section.field,
-             FormatCounts(rows, section.state_field), unhealthy_rows.size(), section.list_command);
-  if (!unhealthy_rows.empty()) section.print_table({{section.field, unhealthy_rows}});
+  return selected_rows;
+}
+
+void PrintNodeSection(const ApiJson& status) {
+  const ApiJson& nodes = status.at("nodes");
+  fmt::print("\n");
+  if (nodes.size() <= kMaxStatusRowCount) return PrintNodeTable(status);
+  const ApiJson unhealthy_nodes = SelectRows(nodes, IsNodeUnhealthy);
+  fmt::print("{} nodes: {}. Unhealthy: {}. `spindown node list` shows all.\n", nodes.size(),
+             FormatCounts(nodes, "power_state"), unhealthy_nodes.size());
+  if (!unhealthy_nodes.empty()) PrintNodeTable({{"nodes", unhealthy_nodes}});
+}
+
+void PrintVolumeSection(const ApiJson& status) {
+  const ApiJson& summary = status.at("volume_summary");
+  fmt::print("\n");
+  if (summary.at("count") <= kMaxStatusRowCount) return PrintVolumeTable(status);
+  std::vector<std::string> counts;
+  for (const auto& [state, count] : summary.at("state_counts").items()) {
+    if (count != 0) counts.push_back(fmt::format("{} {}", count.dump(), state));
+  }
+  fmt::print("{} volumes: {}. Unhealthy: {}. `spindown volume list` shows all.\n",
+             summary.at("count").dump(), fmt::join(counts, ", "),
+             summary.at("unhealthy_count").dump());
+  const ApiJson unhealthy_volumes = SelectRows(status.at("volumes"), IsVolumeUnhealthy);
+  if (!unhealthy_volumes.empty()) PrintVolumeTable({{"volumes", unhealthy_volumes}});
 }
 
 }  // namespace
@@ -179,10 +186,8 @@ void PrintStatus(const ApiJson& status) {
                                          {"In one rack", "single_rack", FormatSingleRackData}}));
   PrintPowerSummary(status.at("power"));
   fmt::print("\n{}", FormatTable(status.at("gateways"), {{"GATEWAY", "address"}, {"PID", "pid"}}));
-  PrintStatusSection(status,
-                     {"nodes", "power_state", "node list", IsNodeUnhealthy, PrintNodeTable});
-  PrintStatusSection(status,
-                     {"volumes", "state", "volume list", IsVolumeUnhealthy, PrintVolumeTable});
+  PrintNodeSection(status);
+  PrintVolumeSection(status);
 }
 
 void PrintNodeTable(const ApiJson& response) {

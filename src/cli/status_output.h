@@ -6,6 +6,9 @@
 
 namespace spindown {
 
+// PrintStatus reduces a longer table to its unhealthy rows.
+inline constexpr size_t kMaxStatusRowCount = 40;
+
 void PrintStatus(const ApiJson& status);
 
 // Each takes an object with the field "nodes", "volumes" or "events".

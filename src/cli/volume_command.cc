@@ -99,7 +99,9 @@ Result<> CloneVolume(const VolumeOptions& options) {
 }
 
 Result<> ListVolumes(const ClientOptions& options) {
-  return options.CallAndPrint({.target = "/v1/volumes"}, PrintVolumeTable);
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, options.FetchPages("/v1/volumes", "volumes"));
+  options.Print(response, PrintVolumeTable);
+  return {};
 }
 
 Result<> ShowVolume(const VolumeOptions& options) {

@@ -148,7 +148,8 @@ class Leader {
   // Collects new node reports and meter readings for at most 0.5 s. Wakes no disk.
   Future<Result<>> RefreshReports();
   // Both days are inclusive.
-  Future<Result<EnergyReport>> BuildEnergyReport(EnergyLedger::Day first, EnergyLedger::Day last);
+  Future<Result<EnergyReport>> BuildEnergyReport(EnergyLedger::Day first, EnergyLedger::Day last,
+                                                 bool includes_volumes = true);
 
   const ClusterObservation& observation() const { return cluster_.observation(); }
   const PowerPlan& plan() const { return planner_.plan(); }
@@ -193,7 +194,8 @@ class Leader {
   void ApplyPlan();
   Task<> RunAssignmentLoop();
   Task<Result<>> CollectReports();
-  Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last);
+  Task<Result<EnergyReport>> ReadLedger(EnergyLedger::Day first, EnergyLedger::Day last,
+                                        bool includes_volumes);
   Task<Result<>> EndPowerLimits(RestoreRequest request);
 
   LeaderEnvironment environment_;

@@ -106,6 +106,7 @@ Result<> ClusterLauncher::StartProcesses(const std::vector<ClusterProcess>& proc
 Result<> ClusterLauncher::WaitUntil(Duration timeout, const std::function<Result<>()>& check) {
   const TimePoint deadline = GetTime() + timeout;
   while (true) {
+    const TimePoint start_time = GetTime();
     const Result<> checked = check();
     for (const auto& [description, handle] : started_) {
       if (!handle->HasExited()) continue;
@@ -119,7 +120,9 @@ Result<> ClusterLauncher::WaitUntil(Duration timeout, const std::function<Result
       return MakeError(ErrorCode::kTimeout, "not ready after {} s: {}", timeout / 1s,
                        checked.error().message);
     }
-    const timespec interval = {.tv_nsec = kPollInterval.count()};
+    // The status of a large cluster must not keep its leader busy.
+    const timespec interval = {
+        .tv_nsec = std::clamp<Duration>(GetTime() - start_time, kPollInterval, 900ms).count()};
     if (sigtimedwait(&interrupt_signals_, nullptr, &interval) > 0) {
       return MakeError(ErrorCode::kUnavailable, "interrupted by a signal");
     }
@@ -133,7 +136,7 @@ Result<> ClusterLauncher::WaitForStatus(Duration timeout,
   options.response_timeout = 10s;
   ApiClient client(options);
   return WaitUntil(timeout, [&]() -> Result<> {
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson status, client.Call({.target = "/v1/status"}));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson status, client.Call({.target = "/v1/status?volume_limit=40"}));
     if (status.value("feature_level", 0U) < kSupportedFeatureLevel) {
       return MakeError(ErrorCode::kUnsupportedVersion, "the controller {}", kOldReleaseAdvice);
     }
@@ -211,15 +214,20 @@ Result<> ClusterLauncher::WaitForVolumes() {
   std::vector<std::string> damaged_names;
   SPINDOWN_RETURN_IF_ERROR(WaitForStatus(kStartTimeout, [&](const ApiJson& status) -> Result<> {
     damaged_names.clear();
+    const ApiJson& summary = status.at("volume_summary");
+    std::string example;
     for (const ApiJson& volume : status.at("volumes")) {
       if (volume.at("has_lost_records") == true) {
         damaged_names.push_back(volume.at("name").dump());
-      } else if (volume.at("state") == "recovering") {
-        return MakeError(ErrorCode::kUnavailable, "volume {} is recovering; see `spindown status`",
-                         volume.at("name").dump());
+      } else if (volume.at("state") == "recovering" && example.empty()) {
+        example = "volume " + volume.at("name").dump();
       }
     }
-    return {};
+    if (example.empty() &&
+        summary.at("state_counts").at("recovering") <= summary.at("lost_record_count"))
+      return {};
+    return MakeError(ErrorCode::kUnavailable, "{} is recovering; see `spindown status`",
+                     example.empty() ? "a volume" : example);
   }));
   if (damaged_names.empty()) return {};
   return MakeError(ErrorCode::kCorrupt,

@@ -2,6 +2,7 @@
 
 // The records of the energy ledger. Only the leader writes them.
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "base/units.h"
 
 namespace spindown {
+
+inline constexpr int64_t kEnergyDayCount = 400;  // The length of the rings of days.
 
 struct Energy {
   double joules = 0;
@@ -39,16 +42,43 @@ struct CauseAccount {
   double joules = 0;
 };
 
-// Keyed by `day` modulo EnergyLedger::kRetention.
+// Keyed by `day` modulo kEnergyDayCount.
 struct EnergyDayRecord {
   static constexpr std::string_view kKeyPrefix = "energy/";
 
   int64_t day = 0;  // Since 1970-01-01.
   Energy disks;
   std::vector<ServerAccount> servers;
-  std::vector<VolumeAccount> volumes;
+  std::vector<VolumeAccount> volumes;  // Of earlier releases. A leader moves them into pages.
   std::vector<CauseAccount> causes;
   double estimated_disk_joules = 0;  // The part of `causes` that no BMC metered by disk.
+};
+
+// The accounts of the volumes whose ID divided by kMaxVolumeCount is `index`, on one day. Keyed by
+// `day` modulo kEnergyDayCount, and `index`.
+struct VolumeEnergyRecord {
+  static constexpr std::string_view kKeyPrefix = "volume-energy/";
+  static constexpr uint32_t kMaxVolumeCount = 1024;
+
+  int64_t day = 0;
+  uint32_t index = 0;
+  // These are parallel. Each ID is the sum of the steps up to it.
+  std::vector<uint32_t> id_steps;
+  std::vector<uint64_t> millijoules;
+  std::vector<uint64_t> baseline_millijoules;
+};
+
+struct VolumeLedgerName {
+  VolumeId id = 0;
+  std::string name;
+  std::optional<int64_t> end_day;  // The volume was deleted, and has no account after this day.
+};
+
+// Keyed by VolumeEnergyRecord::index: the name of each volume that has an account on any day.
+struct VolumeLedgerNamesRecord {
+  static constexpr std::string_view kKeyPrefix = "volume-energy-names/";
+
+  std::vector<VolumeLedgerName> names;
 };
 
 struct MeterCounters {
@@ -63,6 +93,7 @@ struct MeterRecord {
   static constexpr std::string_view kKeyPrefix = "meters";
 
   std::vector<MeterCounters> counters;
+  bool has_volume_pages = false;  // No EnergyDayRecord has `volumes` any more.
 };
 
 }  // namespace spindown

@@ -7,7 +7,7 @@
 namespace spindown {
 
 Result<PowerSampler::Reading> PowerSampler::ReadMeters() {
-  SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, api_.Call({.target = "/v1/status"}));
+  SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, api_.Call({.target = "/v1/status?volume_limit=0"}));
   Reading reading{.time = std::chrono::steady_clock::now()};
   for (ApiJson& node : status["nodes"]) {
     reading.watts += node.value("watts", 0.0);

@@ -56,7 +56,7 @@ class Replay {
   // Distributes the volumes over the running gateways. A loopback address can belong to another
   // host, so it is used only if no gateway has another.
   Result<> AssignGateways(ApiClient& api, std::span<const std::string> nbd_uris) {
-    SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, api.Call({.target = "/v1/status"}));
+    SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, api.Call({.target = "/v1/status?volume_limit=0"}));
     std::vector<std::string> addresses;
     for (ApiJson& gateway : status["gateways"]) {
       if (!gateway["pid"].is_null()) addresses.push_back(gateway["address"]);

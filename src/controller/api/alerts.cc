@@ -183,7 +183,8 @@ void AddStorageAlerts(const Leader& leader, AlertList& alerts) {
 }  // namespace
 
 std::vector<Alert> ListAlerts(const Leader& leader, const EtcdHealth& etcd_health,
-                              std::span<const CertificateExpiryRecord> certificates) {
+                              std::span<const CertificateExpiryRecord> certificates,
+                              const std::set<VolumeId>& volume_ids) {
   AlertList alerts;
   AddServiceAlerts(leader, etcd_health, alerts);
   AddCertificateAlerts(certificates, leader.environment().clock().GetWallTime(), alerts);
@@ -191,8 +192,9 @@ std::vector<Alert> ListAlerts(const Leader& leader, const EtcdHealth& etcd_healt
   for (const auto& [id, node] : leader.cluster().nodes()) {
     if (!node.record().is_removed) AddNodeAlerts(leader, node, alerts);
   }
-  for (const auto& [id, volume] : leader.cluster().volumes()) {
-    AddVolumeAlerts(leader.view(), volume, alerts);
+  for (const VolumeId id : volume_ids) {
+    if (const VolumeEntry* const volume = leader.cluster().FindVolume(id))
+      AddVolumeAlerts(leader.view(), *volume, alerts);
   }
   AddStorageAlerts(leader, alerts);
   return alerts.TakeSorted();

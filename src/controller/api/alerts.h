@@ -19,8 +19,10 @@ struct Alert {
   std::vector<std::string> details;  // One for each affected volume, node or gateway.
 };
 
-// Returns the conditions that hold now, however briefly. The critical ones come first.
+// Returns the conditions that hold now, however briefly. The critical ones come first. Of the
+// volumes, it examines those of `volume_ids`.
 std::vector<Alert> ListAlerts(const Leader& leader, const EtcdHealth& etcd_health,
-                              std::span<const CertificateExpiryRecord> certificates);
+                              std::span<const CertificateExpiryRecord> certificates,
+                              const std::set<VolumeId>& volume_ids);
 
 }  // namespace spindown

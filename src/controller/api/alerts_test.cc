@@ -16,7 +16,9 @@ class AlertsTest : public ControllerFixture {
  protected:
   // Returns the details of the alert, if its condition holds.
   std::optional<std::string> FindAlert(std::string_view name) {
-    for (const Alert& alert : ListAlerts(GetLeader(), {}, certificates)) {
+    std::set<VolumeId> ids;
+    for (const auto& [id, volume] : GetLeader().cluster().volumes()) ids.insert(id);
+    for (const Alert& alert : ListAlerts(GetLeader(), {}, certificates, ids)) {
       if (alert.name == name) return fmt::to_string(fmt::join(alert.details, ", "));
     }
     return std::nullopt;

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "controller/api/volume_scan.h"
 #include "controller/controller.h"
 #include "deployment/etcd_monitor.h"
 #include "http/http_message.h"
@@ -39,6 +40,7 @@ class ApiHandler {
   Controller& controller_;
   const EtcdHealth& etcd_health_;
   ApiTokens tokens_;
+  VolumeSummaryCache summary_cache_;
   std::vector<CertificateExpiryRecord> certificates_;
 };
 

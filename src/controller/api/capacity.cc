@@ -41,29 +41,6 @@ struct FreeSpace {
   uint64_t total_size = 0;
 };
 
-struct RepairDemand {
-  uint64_t size = 0;
-  uint64_t max_run_size = 0;
-  std::map<NodeId, uint64_t> partner_sizes;  // The part of `size` that cannot go to each node.
-};
-
-std::map<NodeId, RepairDemand> ListRepairDemands(const ClusterState& cluster) {
-  std::map<NodeId, RepairDemand> demands;
-  for (const auto& [id, volume] : cluster.volumes()) {
-    for (const RunPlacement& run : volume.record().runs) {
-      for (const DiskId disk : run.disks) {
-        RepairDemand& demand = demands[disk.node];
-        demand.size += run.range.length;
-        demand.max_run_size = std::max(demand.max_run_size, run.range.length);
-        for (const DiskId other : run.disks) {
-          if (other != disk) demand.partner_sizes[other.node] += run.range.length;
-        }
-      }
-    }
-  }
-  return demands;
-}
-
 uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size) {
   constexpr uint64_t kRunsPerDisk = 32;
   uint64_t run_size = extent_size;
@@ -82,10 +59,24 @@ uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size)
 
 }  // namespace
 
-SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, uint64_t extent_size) {
+void RepairDemands::AddVolume(const VolumeRecord& volume) {
+  for (const RunPlacement& run : volume.runs) {
+    for (const DiskId disk : run.disks) {
+      Node& demand = nodes[disk.node];
+      demand.size += run.range.length;
+      demand.max_run_size = std::max(demand.max_run_size, run.range.length);
+      for (const DiskId other : run.disks) {
+        if (other != disk) demand.partner_sizes[other.node] += run.range.length;
+      }
+    }
+  }
+}
+
+SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, const RepairDemands& demands,
+                                   uint64_t extent_size) {
   SpaceHeadroom headroom{.max_volume_bytes = ComputeMaxVolumeSize(cluster, extent_size)};
   std::map<uint64_t, FreeSpace> spaces;  // By run size.
-  for (const auto& [id, demand] : ListRepairDemands(cluster)) {
+  for (const auto& [id, demand] : demands.nodes) {
     const FreeSpace& space =
         spaces.try_emplace(demand.max_run_size, cluster, demand.max_run_size).first->second;
     const uint64_t free_size = space.total_size - space.node_sizes.at(id);

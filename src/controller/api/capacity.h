@@ -24,6 +24,20 @@ struct SpaceHeadroom {
   std::vector<NodeId> unrepairable_nodes;
 };
 
-SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, uint64_t extent_size);
+// The homes that the failure of each node would destroy.
+struct RepairDemands {
+  struct Node {
+    uint64_t size = 0;
+    uint64_t max_run_size = 0;
+    std::map<NodeId, uint64_t> partner_sizes;  // The part of `size` that cannot go to each node.
+  };
+
+  void AddVolume(const VolumeRecord& volume);
+
+  std::map<NodeId, Node> nodes;
+};
+
+SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, const RepairDemands& demands,
+                                   uint64_t extent_size);
 
 }  // namespace spindown

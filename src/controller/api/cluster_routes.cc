@@ -11,6 +11,8 @@
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
 #include "controller/api/scrub_status.h"
+#include "controller/api/volume_metrics.h"
+#include "controller/api/volume_scan.h"
 
 namespace spindown {
 namespace {
@@ -38,9 +40,12 @@ Task<Result<HttpResponse>> GetHealth(const ApiCall& call) {
 }
 
 Task<Result<HttpResponse>> GetMetrics(const ApiCall& call) {
+  Result<std::string> volume_text;
+  if (call.controller.leader() != nullptr) volume_text = co_await FormatVolumeMetrics(call);
+  if (!volume_text) co_return ForwardError(volume_text);
   co_return MakeApiResponse(
       "text/plain; version=0.0.4; charset=utf-8",
-      FormatMetrics(call.controller.leader(), call.etcd_health, call.certificates));
+      FormatMetrics(call.controller.leader(), call.etcd_health, call.certificates) + *volume_text);
 }
 
 ApiJson DescribeEtcdMembers(const EtcdHealth& health) {
@@ -76,36 +81,17 @@ ApiJson DescribeBrokenLinks(const LinkTable& table) {
   return links;
 }
 
-ApiJson SummarizeRepairs(const ApiJson& volumes) {
-  uint32_t degraded_count = 0;
-  uint32_t migrating_count = 0;
-  uint64_t remaining_bytes = 0;
-  uint64_t unplaced_bytes = 0;
-  for (const ApiJson& volume : volumes) {
-    if (volume.at("redundancy") < volume.at("replicas")) ++degraded_count;
-    if (volume.at("is_migrating") == true) ++migrating_count;
-    remaining_bytes += volume.at("repair_bytes").get<uint64_t>();
-    unplaced_bytes += volume.at("unplaced_bytes").get<uint64_t>();
+ApiJson DescribeVolumeSummary(const VolumeSummary& summary) {
+  ApiJson states = ApiJson::object();
+  for (size_t index = 0; const std::string_view state : GetEnumNames(VolumeCondition{})) {
+    states[std::string(state)] = summary.condition_counts[index++];
   }
-  return {{"degraded_volume_count", degraded_count},
-          {"migrating_volume_count", migrating_count},
-          {"remaining_bytes", remaining_bytes},
-          {"unplaced_bytes", unplaced_bytes}};
-}
-
-ApiJson SummarizeSingleRackData(const ApiJson& volumes) {
-  uint32_t volume_count = 0;
-  uint64_t home_bytes = 0;
-  uint64_t record_count = 0;
-  for (const ApiJson& volume : volumes) {
-    const uint64_t volume_home_bytes = volume.at("single_rack_home_bytes");
-    const uint64_t volume_record_count = volume.at("single_rack_record_count");
-    if (volume_home_bytes > 0 || volume_record_count > 0) ++volume_count;
-    home_bytes += volume_home_bytes;
-    record_count += volume_record_count;
-  }
-  return {
-      {"volume_count", volume_count}, {"home_bytes", home_bytes}, {"record_count", record_count}};
+  return {{"count", summary.volume_count},
+          {"state_counts", std::move(states)},
+          {"waiting_count", summary.waiting_count},
+          {"unhealthy_count", summary.unhealthy_count},
+          {"lost_record_count", summary.lost_record_count},
+          {"offloaded_bytes", summary.offloaded_bytes}};
 }
 
 ApiJson DescribeScrub(const ScrubStatus& scrub) {
@@ -115,25 +101,33 @@ ApiJson DescribeScrub(const ScrubStatus& scrub) {
           {"unknown_disk_count", scrub.unknown_disk_count}};
 }
 
-Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
+// Without the array of volumes.
+ApiJson DescribeStatus(const Leader& leader, const ApiCall& call, const VolumeSummary& summary) {
   const ClusterCapacity capacity = SumCapacity(leader.cluster());
-  const SpaceHeadroom headroom =
-      ComputeSpaceHeadroom(leader.cluster(), leader.environment().config().disk.extent_size);
+  const SpaceHeadroom headroom = ComputeSpaceHeadroom(
+      leader.cluster(), summary.repair_demands, leader.environment().config().disk.extent_size);
   ApiJson unrepairable_nodes = ApiJson::array();
   for (const NodeId id : headroom.unrepairable_nodes) {
     unrepairable_nodes.push_back(FormatNodeName(id));
   }
-  // An ordered object copies its members when it grows, so the large ones are assigned last.
+  // An ordered object copies its members when it grows, so the large one is assigned last.
   ApiJson status = {{"nodes", nullptr},
                     {"gateways", DescribeGateways(leader.gateways())},
-                    {"volumes", nullptr},
+                    {"volume_summary", DescribeVolumeSummary(summary)},
                     {"etcd_members", DescribeEtcdMembers(call.etcd_health)},
                     {"certificate", DescribeFirstExpiry(call.certificates)},
                     {"broken_links", DescribeBrokenLinks(leader.links())},
                     {"power", DescribePower(leader)},
-                    {"repair", nullptr},
+                    {"repair",
+                     {{"degraded_volume_count", summary.repair.degraded_count},
+                      {"migrating_volume_count", summary.repair.migrating_count},
+                      {"remaining_bytes", summary.repair.remaining_bytes},
+                      {"unplaced_bytes", summary.repair.unplaced_bytes}}},
                     {"scrub", DescribeScrub(GetScrubStatus(leader.view()))},
-                    {"single_rack", nullptr},
+                    {"single_rack",
+                     {{"volume_count", summary.single_rack.volume_count},
+                      {"home_bytes", summary.single_rack.home_bytes},
+                      {"record_count", summary.single_rack.record_count}}},
                     {"capacity",
                      {{"total_bytes", capacity.total_bytes},
                       {"placed_bytes", capacity.placed_bytes},
@@ -147,21 +141,49 @@ Result<ApiJson> ViewStatus(const Leader& leader, const ApiCall& call) {
                     {"standby_urls", leader.standbys().ListApiUrls()},
                     {"leader_url", call.controller.api_url()}};
   status["nodes"] = DescribeNodes(leader);
-  status["volumes"] = DescribeVolumes(leader);
-  status["repair"] = SummarizeRepairs(status["volumes"]);
-  status["single_rack"] = SummarizeSingleRackData(status["volumes"]);
   return status;
 }
 
-Result<ApiJson> ViewAlerts(const Leader& leader, const ApiCall& call) {
+// Beyond `volume_limit` it lists the urgent volumes, and fills the limit with the oldest others.
+Task<Result<HttpResponse>> GetStatus(const ApiCall& call) {
+  const auto limit =
+      ReadQueryParameter<uint64_t>(call.target, "volume_limit", UINT64_MAX, ParseUnsigned);
+  if (!limit) co_return ForwardError(limit);
+  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed)
+    co_return ForwardError(refreshed);
+  const bool is_cached = *ReadQuerySwitch(call.target, "cached", "false", "true");
+  const auto summary = co_await SummarizeVolumes(call, is_cached);
+  if (!summary) co_return ForwardError(summary);
+  const std::set<VolumeId> urgent_ids = (*summary)->ListUrgentVolumes(*limit);
+  uint64_t other_count = *limit - urgent_ids.size();
+  JsonArrayText volumes;
+  const Result<> scanned =
+      co_await ScanVolumes(call, 0, [&](const Leader& leader, const VolumeEntry& volume) {
+        if (!urgent_ids.contains(volume.id())) {
+          if (other_count == 0) return volumes.size() < *limit;
+          --other_count;
+        }
+        volumes.Append(DescribeVolume(leader, volume));
+        return true;
+      });
+  if (!scanned) co_return ForwardError(scanned);
+  co_return std::move(volumes).MakeResponse(
+      "volumes", DescribeStatus(*call.controller.leader(), call, **summary));
+}
+
+Task<Result<HttpResponse>> GetAlerts(const ApiCall& call) {
+  const auto summary = co_await SummarizeVolumes(call, /*allows_cached=*/true);
+  if (!summary) co_return ForwardError(summary);
   ApiJson alerts = ApiJson::array();
-  for (const Alert& alert : ListAlerts(leader, call.etcd_health, call.certificates)) {
+  for (const Alert& alert :
+       ListAlerts(*call.controller.leader(), call.etcd_health, call.certificates,
+                  (*summary)->ListUrgentVolumes(VolumeSummary::kMaxListedCount))) {
     alerts.push_back({{"name", alert.name},
                       {"severity", alert.is_critical ? "critical" : "warning"},
                       {"summary", alert.summary},
                       {"details", alert.details}});
   }
-  return ApiJson{{"alerts", std::move(alerts)}};
+  co_return MakeApiResponse(ApiJson{{"alerts", std::move(alerts)}});
 }
 
 // Without `after`, returns the newest events.
@@ -220,8 +242,8 @@ using enum ApiRole;
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/health", kAnonymous, GetHealth, /*is_served_by_standby=*/true},
     {"GET", "/metrics", kReadOnly, GetMetrics, /*is_served_by_standby=*/true},
-    {"GET", "/v1/status", kReadOnly, ServeCommand<RefreshReports, ViewStatus>},
-    {"GET", "/v1/alerts", kReadOnly, ServeView<ViewAlerts>},
+    {"GET", "/v1/status", kReadOnly, GetStatus},
+    {"GET", "/v1/alerts", kReadOnly, GetAlerts},
     {"GET", "/v1/events", kReadOnly, ServeView<ViewEvents>},
     {"GET", "/v1/timeline", kReadOnly, ServeView<ViewTimeline>},
     {"GET", "/v1/policy", kReadOnly, ServeView<ViewPolicy>},

@@ -10,7 +10,6 @@
 #include "controller/api/capacity.h"
 #include "controller/api/scrub_status.h"
 #include "controller/membership/node_status.h"
-#include "controller/volumes/volume_status.h"
 
 namespace spindown {
 namespace {
@@ -141,49 +140,6 @@ void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
   AddStateCounts(metrics, "disks", "Disks by state.", disk_counts);
 }
 
-void AddVolumeMetrics(MetricSet& metrics, const LeaderView& view) {
-  std::map<VolumeCondition, uint32_t> counts;
-  for (const auto& [id, volume] : view.cluster.volumes()) {
-    const VolumeStatus status = GetVolumeStatus(view, volume);
-    const VolumeReport& report = volume.observation.report;
-    ++counts[status.condition];
-    const Labels labels = {{"volume", volume.record().name}};
-    const auto add = [&](std::string_view name, std::string_view help, double value) {
-      metrics.AddSample(name, help, value, labels);
-    };
-    add("volume_blocked", "1 while requests or the recovery wait.", !status.blocked_reason.empty());
-    add("volume_missing_replicas", "Copies that the least redundant run lacks.",
-        volume.record().replica_count - status.redundancy);
-    add("volume_repair_bytes", "Data left to repair or migrate.", status.repair_bytes);
-    add("volume_single_rack_home_bytes", "Runs whose intact homes are all in one rack.",
-        status.single_rack_home_bytes);
-    add("volume_single_rack_records", "Log records whose intact copies are all in one rack.",
-        status.single_rack_record_count);
-    add("volume_unplaced_bytes", "Destroyed homes for which no disk has space.",
-        status.unplaced_bytes);
-    add("volume_offloaded_bytes", "Logged data that a home lacks.", report.offloaded_bytes);
-    add("volume_used_bytes", "Extents that have been written.", report.allocated_size);
-    add("volume_snapshot_bytes", "Units that have changed after a snapshot.",
-        report.snapshots.used_size);
-    add("volume_snapshot_reserved_bytes", "The space placed for those units.",
-        volume.record().GetPlacedSize(kSnapshotStoreOffset));
-    add("volume_reads_total", "Client reads.", report.counters.read_count);
-    add("volume_home_reads_total", "Client reads that reached a home disk.",
-        report.counters.home_read_count);
-    add("volume_slow_reads_total", "Reads over the latency target.",
-        report.counters.slow_read_count);
-    add("volume_stalled_reads_total", "Reads that waited for a spin-up or a boot.",
-        report.counters.stalled_read_count);
-    add("volume_self_queued_reads_total", "Slow reads while the volume saturated itself.",
-        report.counters.self_queued_read_count);
-    add("volume_limited_requests_total", "Requests that the limits of the volume delayed.",
-        report.counters.limited_request_count);
-    add("volume_writes_total", "Client writes.", report.counters.write_count);
-    add("volume_written_bytes_total", "Data written by clients.", report.counters.written_bytes);
-  }
-  AddStateCounts(metrics, "volumes", "Volumes by state.", counts);
-}
-
 void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
   metrics.AddSample("capacity_bytes", "Space for homes on the disks in service.",
                     capacity.total_bytes);
@@ -259,7 +215,6 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
   }
   AddPowerMetrics(metrics, *leader);
   AddNodeMetrics(metrics, *leader);
-  AddVolumeMetrics(metrics, leader->view());
   AddCapacityMetrics(metrics, SumCapacity(leader->cluster()));
   metrics.AddSample("unlisted_volumes", "Former volumes whose data no volume lists.",
                     leader->unlisted().ListVolumes().size());

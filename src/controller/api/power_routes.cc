@@ -27,6 +27,7 @@ struct ReportQuery {
   Day first_day;
   Day last_day;
   bool is_csv = false;
+  bool omits_volumes = false;
 };
 
 Result<Day> ParseDay(std::string_view text) {
@@ -49,6 +50,8 @@ Result<ReportQuery> ParseReportQuery(const HttpTarget& target, WallTime now) {
   SPINDOWN_ASSIGN_OR_RETURN(query.first_day,
                             ReadQueryParameter(target, "from", default_first_day, ParseDay));
   SPINDOWN_ASSIGN_OR_RETURN(query.is_csv, ReadQuerySwitch(target, "format", "json", "csv"));
+  SPINDOWN_ASSIGN_OR_RETURN(query.omits_volumes,
+                            ReadQuerySwitch(target, "volumes", "true", "false"));
   if (query.first_day <= query.last_day) return query;
   return MakeError(ErrorCode::kInvalidArgument, "the first day, {}, is after the last day, {}",
                    FormatDay(query.first_day), FormatDay(query.last_day));
@@ -97,6 +100,22 @@ ApiJson DescribeCauses(const EnergyReport& report) {
   return rows;
 }
 
+// By name. Of the volumes that have had one name, the existing one is last.
+ApiJson DescribeVolumeEnergies(const EnergyReport& report) {
+  std::vector<const VolumeEnergy*> volumes;
+  volumes.reserve(report.volumes.size());
+  for (const auto& [id, volume] : report.volumes) volumes.push_back(&volume);
+  std::ranges::stable_sort(volumes, {}, [](const VolumeEnergy* volume) {
+    return std::pair(std::string_view(volume->name), !volume->is_deleted);
+  });
+  ApiJson rows = ApiJson::array();
+  for (const VolumeEnergy* const volume : volumes) {
+    rows.push_back(DescribeEnergy(volume->name, volume->energy));
+    rows.back()["is_deleted"] = volume->is_deleted;
+  }
+  return rows;
+}
+
 ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
   Energy cluster;
   ApiJson servers = ApiJson::array();
@@ -104,8 +123,6 @@ ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
     cluster.Add(energy);
     servers.push_back(DescribeServerEnergy(FormatNodeName(node), energy));
   }
-  ApiJson volumes = ApiJson::array();
-  for (const auto& [name, energy] : report.volumes) volumes.push_back(DescribeEnergy(name, energy));
   return {{"from", FormatDay(query.first_day)},
           {"to", FormatDay(query.last_day)},
           {"baseline_note", kBaselineNote},
@@ -114,7 +131,7 @@ ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
           {"causes", DescribeCauses(report)},
           {"are_causes_estimated", report.estimated_disk_joules > 0},
           {"servers", std::move(servers)},
-          {"volumes", std::move(volumes)}};
+          {"volumes", DescribeVolumeEnergies(report)}};
 }
 
 // Names contain no character that needs quoting.
@@ -143,7 +160,7 @@ Task<Result<HttpResponse>> GetReport(const ApiCall& call) {
       ParseReportQuery(call.target, leader.environment().clock().GetWallTime());
   if (!query) co_return ForwardError(query);
   const Result<EnergyReport> report =
-      co_await leader.BuildEnergyReport(query->first_day, query->last_day);
+      co_await leader.BuildEnergyReport(query->first_day, query->last_day, !query->omits_volumes);
   if (!report) co_return ForwardError(report);
   const ApiJson body = DescribeReport(*query, *report);
   co_return query->is_csv ? MakeApiResponse("text/csv", FormatCsv(body)) : MakeApiResponse(body);

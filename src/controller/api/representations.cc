@@ -184,12 +184,4 @@ ApiJson DescribeNodes(const Leader& leader) {
   return nodes;
 }
 
-ApiJson DescribeVolumes(const Leader& leader) {
-  ApiJson volumes = ApiJson::array();
-  for (const auto& [id, volume] : leader.cluster().volumes()) {
-    volumes.push_back(DescribeVolume(leader, volume));
-  }
-  return volumes;
-}
-
 }  // namespace spindown

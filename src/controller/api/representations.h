@@ -37,8 +37,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume);
 ApiJson DescribePower(const Leader& leader);
 ApiJson DescribeEvent(const Event& event);
 
-// Each returns an array. Removed nodes are omitted.
+// Returns an array. Removed nodes are omitted.
 ApiJson DescribeNodes(const Leader& leader);
-ApiJson DescribeVolumes(const Leader& leader);
 
 }  // namespace spindown

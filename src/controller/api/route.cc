@@ -26,11 +26,13 @@ HttpResponse MakeApiResponse(std::string_view content_type, std::string body) {
           .body = std::move(body)};
 }
 
-HttpResponse MakeApiResponse(const nlohmann::ordered_json& body) {
+std::string FormatApiJson(const nlohmann::ordered_json& value) {
   // An error message can quote input that is not UTF-8.
-  return MakeApiResponse(
-      "application/json",
-      body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + "\n");
+  return value.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+}
+
+HttpResponse MakeApiResponse(const nlohmann::ordered_json& body) {
+  return MakeApiResponse("application/json", FormatApiJson(body) + "\n");
 }
 
 Result<HttpResponse> RenderView(const ApiCall& call, ApiView view) {
@@ -47,6 +49,12 @@ Result<Future<Result<>>> RefreshReports(Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const bool is_cached,
                             ReadQuerySwitch(call.target, "cached", "false", "true"));
   return is_cached ? MakeReadyFuture(Result<>()) : leader.RefreshReports();
+}
+
+Task<Result<>> AwaitReports(const ApiCall& call) {
+  const Result<Future<Result<>>> refresh = RefreshReports(*call.controller.leader(), call);
+  if (!refresh) co_return ForwardError(refresh);
+  co_return co_await *refresh;
 }
 
 }  // namespace spindown

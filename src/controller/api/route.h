@@ -17,10 +17,13 @@ namespace spindown {
 // Each role includes the previous ones.
 enum class ApiRole : uint8_t { kAnonymous, kReadOnly, kPower, kAdministrator };
 
+struct VolumeSummaryCache;
+
 // An authorized request that matches a Route.
 struct ApiCall {
   Controller& controller;
   const EtcdHealth& etcd_health;
+  VolumeSummaryCache& summary_cache;
   // The earliest expiry comes first. A copy, because the list changes while a call is suspended.
   std::vector<CertificateExpiryRecord> certificates;
   HttpTarget target;
@@ -60,6 +63,7 @@ std::span<const Route> GetUnlistedRoutes();
 std::span<const Route> GetVolumeRoutes();
 std::vector<Route> GetAllRoutes();
 
+std::string FormatApiJson(const nlohmann::ordered_json& value);
 HttpResponse MakeApiResponse(std::string_view content_type, std::string body);
 HttpResponse MakeApiResponse(const nlohmann::ordered_json& body);
 
@@ -72,6 +76,7 @@ Result<HttpResponse> RenderView(const ApiCall& call, ApiView view);
 Result<nlohmann::ordered_json> ViewNothing(const Leader& leader, const ApiCall& call);
 // Collects new reports and readings, unless the query has cached=true.
 Result<Future<Result<>>> RefreshReports(Leader& leader, const ApiCall& call);
+Task<Result<>> AwaitReports(const ApiCall& call);
 
 template <ApiView kView>
 Task<Result<HttpResponse>> ServeView(const ApiCall& call) {

@@ -2,6 +2,7 @@
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
+#include "controller/api/volume_scan.h"
 #include "controller/volumes/snapshot_checks.h"
 #include "controller/volumes/volume_wait.h"
 
@@ -24,18 +25,21 @@ ApiJson DescribeSnapshot(const Leader& leader, const SnapshotEntry& entry) {
           {"nbd_uri", uri ? ApiJson(*uri) : ApiJson()}};
 }
 
-// Lists those of the volume in the path, or else all.
+Task<Result<HttpResponse>> ListAllSnapshots(const ApiCall& call) {
+  return ServePage(call, "snapshots",
+                   [](const Leader& leader, const VolumeEntry& volume, JsonArrayText& page) {
+                     for (const Snapshot& snapshot : volume.record().snapshots) {
+                       page.Append(DescribeSnapshot(leader, {volume, snapshot}));
+                     }
+                   });
+}
+
 Result<ApiJson> ViewSnapshots(const Leader& leader, const ApiCall& call) {
-  const VolumeEntry* selected = nullptr;
-  if (!call.parameters.empty()) {
-    SPINDOWN_ASSIGN_OR_RETURN(selected, FindVolumeByName(leader.cluster(), call.parameters[0]));
-  }
+  SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume,
+                            FindVolumeByName(leader.cluster(), call.parameters[0]));
   ApiJson snapshots = ApiJson::array();
-  for (const auto& [id, volume] : leader.cluster().volumes()) {
-    if (selected != nullptr && selected != &volume) continue;
-    for (const Snapshot& snapshot : volume.record().snapshots) {
-      snapshots.push_back(DescribeSnapshot(leader, {volume, snapshot}));
-    }
+  for (const Snapshot& snapshot : volume->record().snapshots) {
+    snapshots.push_back(DescribeSnapshot(leader, {*volume, snapshot}));
   }
   return ApiJson{{"snapshots", std::move(snapshots)}};
 }
@@ -111,7 +115,7 @@ Result<ApiJson> ViewRuns(const Leader& leader, const ApiCall& call) {
 using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/snapshots", kReadOnly, ServeView<ViewSnapshots>},
+    {"GET", "/v1/snapshots", kReadOnly, ListAllSnapshots},
     AcceptBody({"POST", "/v1/snapshots", kAdministrator,
                 ServeCommand<CreateSnapshots, ViewCreatedSnapshots>}),
     {"GET", "/v1/volumes/{name}/runs", kReadOnly, ServeView<ViewRuns>},

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <map>
 #include <utility>
 
@@ -6,6 +9,7 @@
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
+#include "controller/api/volume_scan.h"
 #include "controller/state/disk_power.h"
 #include "controller/volumes/volume_wait.h"
 
@@ -18,8 +22,18 @@ Result<const VolumeEntry*> GetVolume(const Leader& leader, const ApiCall& call) 
   return FindVolumeByName(leader.cluster(), call.parameters[0]);
 }
 
-Result<ApiJson> ViewVolumes(const Leader& leader, const ApiCall& /*call*/) {
-  return ApiJson{{"volumes", DescribeVolumes(leader)}};
+Task<Result<HttpResponse>> ListVolumes(const ApiCall& call) {
+  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed)
+    co_return ForwardError(refreshed);
+  const auto filter = call.target.query.find("name_contains");
+  const std::string part =
+      filter == call.target.query.end() ? "" : absl::AsciiStrToLower(filter->second);
+  co_return co_await ServePage(
+      call, "volumes", [&](const Leader& leader, const VolumeEntry& volume, JsonArrayText& page) {
+        if (absl::StrContains(absl::AsciiStrToLower(volume.record().name), part)) {
+          page.Append(DescribeVolume(leader, volume));
+        }
+      });
 }
 
 Result<ApiJson> ViewVolume(const Leader& leader, const ApiCall& call) {
@@ -45,9 +59,8 @@ Task<Result<HttpResponse>> ShowVolume(const ApiCall& call) {
   const Result<const VolumeEntry*> volume = GetVolume(*call.controller.leader(), call);
   if (!volume) co_return ForwardError(volume);
   const auto pending_list = call.controller.leader()->ListConnections((*volume)->id());
-  const Result<Future<Result<>>> refresh = RefreshReports(*call.controller.leader(), call);
-  if (!refresh) co_return ForwardError(refresh);
-  if (const Result<> refreshed = co_await *refresh; !refreshed) co_return ForwardError(refreshed);
+  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed)
+    co_return ForwardError(refreshed);
   const Result<VolumeConnectionList> list = co_await pending_list;
 
   const Result<Leader*> leader = call.GetLeader();
@@ -83,7 +96,13 @@ ApiJson ExplainDisks(const LeaderView& view, const VolumeEntry& volume) {
   for (const HomeDiskReport& report : volume.observation.report.home_disks) {
     if (disks.contains(report.disk)) disks[report.disk]["pending_bytes"] = report.pending_bytes;
   }
-  for (const auto& [id, other] : view.cluster.volumes()) {
+  std::set<VolumeId> other_ids;
+  for (const auto& [disk, description] : disks) {
+    const std::set<VolumeId>& ids = view.cluster.nodes().at(disk.node).home_volumes;
+    other_ids.insert(ids.begin(), ids.end());
+  }
+  for (const VolumeId id : other_ids) {
+    const VolumeEntry& other = view.cluster.volumes().at(id);
     const VolumeStatus status = GetVolumeStatus(view, other);
     if (id == volume.id() || status.condition == VolumeCondition::kSleeping) continue;
     for (const DiskId disk : status.home_disks) {
@@ -149,6 +168,7 @@ Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {
   if (!id) co_return ForwardError(id);
   co_return RenderView({.controller = call.controller,
                         .etcd_health = call.etcd_health,
+                        .summary_cache = call.summary_cache,
                         .parameters = {specification.name}},
                        ViewVolume);
 }
@@ -219,7 +239,7 @@ Result<Future<Result<>>> SetSleeping(Leader& leader, const ApiCall& call) {
 using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/volumes", kReadOnly, ServeCommand<RefreshReports, ViewVolumes>},
+    {"GET", "/v1/volumes", kReadOnly, ListVolumes},
     AcceptBody({"POST", "/v1/volumes", kAdministrator, CreateVolume}),
     {"GET", "/v1/volumes/{name}", kReadOnly, ShowVolume},
     AcceptBody(

@@ -50,11 +50,11 @@ class LeaderStore {
     return Retry([this, id] { return GetRecord<Record>(metadata_, id); });
   }
 
-  // Omits the records whose revision is below `min_revision`.
+  // Omits the records whose revision is below `min_revision`, or whose name lacks `name_prefix`.
   template <typename Record>
-  Task<Result<std::vector<Stored<Record>>>> List(Revision min_revision = 0) {
-    auto entries =
-        co_await Retry([this] { return metadata_.List(std::string(Record::kKeyPrefix)); });
+  Task<Result<std::vector<Stored<Record>>>> List(Revision min_revision = 0,
+                                                 std::string name_prefix = "") {
+    auto entries = co_await Retry([&] { return metadata_.List(MakeKey<Record>(name_prefix)); });
     if (!entries) co_return ForwardError(entries);
     std::vector<Stored<Record>> records;
     TimeSlicer slicer(runtime_.clock);

@@ -144,11 +144,18 @@ class ClusterState {
   const std::map<VolumeId, VolumeEntry>& volumes() const { return volumes_; }
   const FailureDomainMap& domains() const { return domains_; }
   // These return null for an unknown ID.
-  const NodeEntry* FindNode(NodeId id) const;
+  const NodeEntry* FindNode(NodeId id) const {
+    return id < nodes_by_id_.size() ? nodes_by_id_[id] : nullptr;
+  }
   const VolumeEntry* FindVolume(VolumeId id) const;
-  NodeEntry* FindNode(NodeId id);
+  NodeEntry* FindNode(NodeId id) { return id < nodes_by_id_.size() ? nodes_by_id_[id] : nullptr; }
   VolumeEntry* FindVolume(VolumeId id);
   const VolumeEntry* FindVolumeByName(std::string_view name) const;
+  // Requires a known ID.
+  const NodeEntry& GetNode(NodeId id) const {
+    SPINDOWN_CHECK(FindNode(id) != nullptr);
+    return *nodes_by_id_[id];
+  }
   // Returns kOff for an unknown disk.
   DiskState GetDiskState(DiskId disk) const;
   // False if the disk has failed or its node is not running.
@@ -215,6 +222,7 @@ class ClusterState {
   EventLog& events_;
   ClusterObservation observation_;
   std::map<NodeId, NodeEntry> nodes_;
+  std::vector<NodeEntry*> nodes_by_id_;  // A status looks up the node of every home.
   FailureDomainMap domains_;
   std::map<VolumeId, VolumeEntry> volumes_;
   std::map<std::string, VolumeId, std::less<>> ids_by_name_;

@@ -23,18 +23,6 @@ uint32_t GetDayKey(EnergyLedger::Day day) {
 
 }  // namespace
 
-std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const VolumeRecord& volume) {
-  std::map<DiskId, double> shares;
-  for (const RunPlacement& run : volume.runs) {
-    for (const DiskId disk : run.disks) {
-      const std::vector<DiskOccupancy>& occupancy = cluster.nodes().at(disk.node).occupancy;
-      if (disk.index >= occupancy.size()) continue;
-      shares[disk] += static_cast<double>(run.range.length) / occupancy[disk.index].placed_bytes;
-    }
-  }
-  return shares;
-}
-
 Task<Result<>> EnergyLedger::Load() {
   std::optional<MeterRecord> meters;
   if (Result<> loaded = co_await store_.LoadSingleton(meters); !loaded) co_return loaded;
@@ -42,7 +30,10 @@ Task<Result<>> EnergyLedger::Load() {
     for (const MeterCounters& counters : meters->counters) counters_[counters.node] = counters;
   }
   day_ = GetToday();
-  Result<> loaded = co_await AddStoredDay(day_, day_report_);
+  Result<> loaded = co_await volumes_.LoadNames();
+  if (loaded && meters && !meters->has_volume_pages) loaded = co_await MigrateVolumeAccounts();
+  if (loaded) loaded = co_await volumes_.StartDay(day_.time_since_epoch().count());
+  if (loaded) loaded = co_await AddStoredDay(day_, day_report_);
   if (loaded) tasks_.Spawn(SavePeriodically());
   co_return loaded;
 }
@@ -145,7 +136,7 @@ void EnergyLedger::AddCauses(const JoulesByCause& causes) {
 
 Task<> EnergyLedger::Save() {
   const Semaphore::Permit permit = co_await save_mutex_.Acquire();
-  AttributeToVolumes();
+  const auto disk_energies = std::exchange(unattributed_, {});
   EnergyDayRecord record{.day = day_.time_since_epoch().count(),
                          .disks = day_report_.disks,
                          .estimated_disk_joules = day_report_.estimated_disk_joules};
@@ -153,25 +144,33 @@ Task<> EnergyLedger::Save() {
     record.causes.push_back({name, joules});
   }
   for (const auto& [node, energy] : day_report_.servers) record.servers.push_back({node, energy});
-  for (const auto& [name, energy] : day_report_.volumes) record.volumes.push_back({name, energy});
-  MeterRecord meters;
+  MeterRecord meters{.has_volume_pages = true};
   for (const auto& [node, counters] : counters_) meters.counters.push_back(counters);
   Transaction transaction{.puts = {MakePut("", meters), MakePut(GetDayKey(day_), record)}};
   if (GetToday() > day_) {
     day_ = GetToday();
     day_report_ = {};
   }
-  const Result<Revision> saved = co_await store_.Write(std::move(transaction));
+  const Result<Revision> written = co_await store_.Write(std::move(transaction));
+  Result<> saved = co_await volumes_.AddAndSave(disk_energies);
+  if (!written) saved = ForwardError(written);
   if (!saved) spdlog::warn("cannot save the energy ledger: {}", saved.error().message);
+  if (const int64_t day = day_.time_since_epoch().count(); day != volumes_.day()) {
+    saved = co_await volumes_.StartDay(day);
+    if (!saved) spdlog::warn("cannot read the energy ledger: {}", saved.error().message);
+  }
 }
 
-Task<Result<EnergyReport>> EnergyLedger::BuildReport(Day first_day, Day last_day) {
+Task<Result<EnergyReport>> EnergyLedger::BuildReport(Day first_day, Day last_day,
+                                                     bool includes_volumes) {
   co_await Save();
   EnergyReport report;
   for (Day day = std::max(first_day, day_ - kRetention); day <= std::min(last_day, day_); ++day) {
-    if (const Result<> added = co_await AddStoredDay(day, report); !added) {
-      co_return ForwardError(added);
+    Result<> added = co_await AddStoredDay(day, report);
+    if (added && includes_volumes) {
+      added = co_await volumes_.AddStoredDay(day.time_since_epoch().count(), report.volumes);
     }
+    if (!added) co_return ForwardError(added);
   }
   co_return report;
 }
@@ -200,15 +199,19 @@ double EnergyLedger::EstimateBaseline(const NodeEntry& node, const BmcReading& r
   return total;
 }
 
-void EnergyLedger::AttributeToVolumes() {
-  for (const auto& [id, volume] : cluster_.volumes()) {
-    Energy& energy = day_report_.volumes[volume.record().name];
-    for (const auto& [disk, share] : GetDiskShares(cluster_, volume.record())) {
-      const std::vector<Energy>& disks = unattributed_[disk.node];
-      if (disk.index < disks.size()) energy.Add(disks[disk.index], share);
-    }
+// Reads one day at a time, because together they can exceed the size of a response.
+Task<Result<>> EnergyLedger::MigrateVolumeAccounts() {
+  for (uint32_t key = 0; key < kEnergyDayCount; ++key) {
+    auto stored = co_await store_.Get<EnergyDayRecord>(key);
+    if (HasError(stored, ErrorCode::kNotFound)) continue;
+    if (!stored) co_return ForwardError(stored);
+    if (stored->record.volumes.empty()) continue;
+    if (Result<> moved = co_await volumes_.MigrateAccounts(stored->record); !moved) co_return moved;
+    stored->record.volumes.clear();
+    const auto written = co_await store_.Write({.puts = {MakePut(key, stored->record)}});
+    if (!written) co_return ForwardError(written);
   }
-  unattributed_.clear();
+  co_return {};
 }
 
 Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
@@ -221,7 +224,6 @@ Task<Result<>> EnergyLedger::AddStoredDay(Day day, EnergyReport& report) {
   report.estimated_disk_joules += record.estimated_disk_joules;
   for (const auto& [name, joules] : record.causes) report.cause_joules[name] += joules;
   for (const auto& [node, energy] : record.servers) report.servers[node].Add(energy);
-  for (const auto& [name, energy] : record.volumes) report.volumes[name].Add(energy);
   co_return {};
 }
 

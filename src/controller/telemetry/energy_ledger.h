@@ -11,6 +11,7 @@
 #include "controller/state/leader_environment.h"
 #include "controller/state/planner.h"
 #include "controller/telemetry/energy_attribution.h"
+#include "controller/telemetry/volume_ledger.h"
 #include "metadata/energy_records.h"
 
 namespace spindown {
@@ -18,16 +19,13 @@ namespace spindown {
 struct EnergyReport {
   Energy disks;
   std::map<NodeId, Energy> servers;  // Including their disks.
-  // By name. A disk's energy is divided among the volumes on it; see GetDiskShares.
-  std::map<std::string, Energy> volumes;
+  // A disk's energy is divided among the volumes on it; see GetDiskShares.
+  std::map<VolumeId, VolumeEnergy> volumes;
   // The disks' energy by the name of its EnergyCause. It lacks periods without readings.
   std::map<std::string, double, std::less<>> cause_joules;
   // The part of `cause_joules` that is not in `disks`, because it follows from reported states.
   double estimated_disk_joules = 0;
 };
-
-// Returns the volume's fraction of the placed bytes of each disk that it is placed on.
-std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const VolumeRecord& volume);
 
 // Accumulates meter readings by UTC day in the metadata store. A period without readings, such as
 // a failover, has no saving: its energy comes from the BMC's counter afterwards, for no volume, and
@@ -35,7 +33,7 @@ std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const Volume
 class EnergyLedger {
  public:
   using Day = std::chrono::sys_days;
-  static constexpr std::chrono::days kRetention{400};
+  static constexpr std::chrono::days kRetention{kEnergyDayCount};
 
   EnergyLedger(const LeaderEnvironment& environment, LeaderStore& store,
                const ClusterState& cluster, const Planner& planner)
@@ -50,7 +48,7 @@ class EnergyLedger {
   bool HasEnergyCounter(NodeId node) const { return counters_.contains(node); }
   Task<> Save();
   // Both days are inclusive.
-  Task<Result<EnergyReport>> BuildReport(Day first_day, Day last_day);
+  Task<Result<EnergyReport>> BuildReport(Day first_day, Day last_day, bool includes_volumes);
   const JoulesByCause& term_joules() const { return term_joules_; }
 
  private:
@@ -62,7 +60,7 @@ class EnergyLedger {
   double EstimateBaseline(const NodeEntry& node, const BmcReading& reading, double seconds);
   void EstimateCauses(const NodeEntry& node, double seconds);
   void AddCauses(const JoulesByCause& causes);
-  void AttributeToVolumes();
+  Task<Result<>> MigrateVolumeAccounts();
   Task<Result<>> AddStoredDay(Day day, EnergyReport& report);
   Task<> SavePeriodically();
 
@@ -72,7 +70,8 @@ class EnergyLedger {
   const Planner& planner_;
   JoulesByCause term_joules_ = MakeJoulesByCause();
   Day day_;
-  EnergyReport day_report_;
+  EnergyReport day_report_;  // Without volumes.
+  VolumeLedger volumes_{environment_.clock(), store_, cluster_};
   std::map<NodeId, MeterCounters> counters_;
   std::map<NodeId, TimePoint> coverage_times_;          // Of the last CountUnmeteredTime.
   std::map<NodeId, std::vector<Energy>> unattributed_;  // By disk index.

@@ -78,6 +78,58 @@ TEST_F(EnergyLedgerTest, WattsAreIntegratedWithoutACounterAndNotCountedTwice) {
   EXPECT_NEAR(BuildReport(0, 0).servers[1].joules - initial_joules, 1000 * watts, watts);
 }
 
+TEST_F(EnergyLedgerTest, RecreatedVolumeInheritsNoEnergy) {
+  const VolumeId deleted = CreateVolume();
+  world.RunFor(1000s);
+  const double deleted_joules = BuildReport(0, 0).volumes.at(deleted).energy.joules;
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(deleted)));
+  const VolumeId created = CreateVolume();
+  ReplaceLeader();
+  world.RunFor(100s);
+  const EnergyReport report = BuildReport(0, 0);
+  EXPECT_NEAR(deleted_joules, 1000 * 2 * 2.0, 100);  // Two disks in standby.
+  EXPECT_NEAR(report.volumes.at(deleted).energy.joules, deleted_joules, 0.001);
+  EXPECT_EQ(report.volumes.at(deleted).name, "share");
+  EXPECT_TRUE(report.volumes.at(deleted).is_deleted);
+  EXPECT_NEAR(report.volumes.at(created).energy.joules, 100 * 2 * 2.0, 40);
+}
+
+TEST_F(EnergyLedgerTest, AccountsByNameMoveIntoBoundedPages) {
+  const VolumeId existing = CreateVolume();
+  Transaction transaction{.puts = {MakePut("", MeterRecord())}};
+  for (const int age : {1, 2}) {
+    EnergyDayRecord record{.day = kFirstDay.time_since_epoch().count() - age,
+                           .volumes = {{"share", {5, 7}}}};
+    for (int index = 0; index < 3000; ++index) {
+      record.volumes.push_back({fmt::format("deleted{}", index), {1, 2}});
+    }
+    transaction.puts.push_back(
+        MakePut(static_cast<uint32_t>(record.day % kEnergyDayCount), record));
+  }
+  ASSERT_TRUE(metadata.Commit(transaction));
+  ReplaceLeader();
+  const EnergyReport report = BuildReport(-2, -1);
+  ASSERT_EQ(report.volumes.size(), 3001);
+  for (const auto& [id, volume] : report.volumes) {
+    EXPECT_EQ(volume.is_deleted, id != existing);
+    EXPECT_EQ(volume.name == "share", id == existing);
+    EXPECT_EQ(volume.energy.joules, id == existing ? 10 : 2);
+    EXPECT_EQ(volume.energy.baseline_joules, id == existing ? 14 : 4);
+  }
+  for (const KeyValue& entry : metadata.List("energy/")) EXPECT_LT(entry.value.size(), kKiB);
+}
+
+TEST_F(EnergyLedgerTest, ExpiredAccountsAndNamesAreDeleted) {
+  const VolumeId deleted = CreateVolume();
+  ASSERT_TRUE(BuildReport(0, 0).volumes.contains(deleted));
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(deleted)));
+  for (const int day_count : {1, 399, 2}) {
+    GetLeaderProcess().process.clock().JumpWallTime(day_count * 24h);
+    world.RunFor(5min);
+  }
+  EXPECT_THAT(metadata.List("volume-energy"), testing::IsEmpty());
+}
+
 TEST_F(EnergyLedgerTest, UnmeteredTimeHasNoSaving) {
   script.off_nodes = {5};
   GetServer(5).power().SetSensors(BmcSensors::kNone);

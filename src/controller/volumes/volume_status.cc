@@ -47,7 +47,7 @@ std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState&
     for (const StreamMember& member : stream.members) {
       const auto [node, index] = member.disk;
       members.insert(node);
-      const std::vector<DiskReport>& disks = cluster.nodes().at(node).observation.disks;
+      const std::vector<DiskReport>& disks = cluster.GetNode(node).observation.disks;
       if (index < disks.size() && disks[index].live_log_bytes > 0) holders.insert(node);
     }
   }
@@ -80,7 +80,7 @@ std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) 
     return report.blocked_reason;
   }
   for (const NodeId id : report.needed_nodes) {
-    const NodeEntry& node = cluster.nodes().at(id);
+    const NodeEntry& node = cluster.GetNode(id);
     if (cluster.IsPowered(node) || !node.observation.has_power_control()) continue;
     return fmt::format("recovery waits for {}, which the power cap keeps off; raise the cap",
                        FormatNodeName(id));
@@ -91,7 +91,7 @@ std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) 
 bool AwaitsVerification(const ClusterState& cluster, const VolumeEntry& volume,
                         const HomeRecord& home) {
   const VolumeReport& report = volume.observation.report;
-  const BootId boot_id = cluster.nodes().at(home.disk.node).record().unplanned_boot_id;
+  const BootId boot_id = cluster.GetNode(home.disk.node).record().unplanned_boot_id;
   // Such a report omits the disk of `home`, or can describe its successor on that disk.
   if (!volume.IsStateDescribedBy(report)) {
     const auto& boot_ids = volume.previous_verified_boot_ids;
@@ -105,7 +105,7 @@ bool AwaitsVerification(const ClusterState& cluster, const VolumeEntry& volume,
 }
 
 bool IsLost(const ClusterState& cluster, DiskId disk) {
-  const NodeEntry& node = cluster.nodes().at(disk.node);
+  const NodeEntry& node = cluster.GetNode(disk.node);
   return node.record().is_removed || node.IsAbsent() ||
          cluster.GetDiskState(disk) == DiskState::kFailed;
 }
@@ -117,7 +117,7 @@ bool CanHoldCopies(const ClusterState& cluster, DiskId disk) {
 
 bool IsLogVerified(const ClusterState& cluster, DiskId disk, BootId verified_boot_id) {
   return CanHoldCopies(cluster, disk) &&
-         verified_boot_id >= cluster.nodes().at(disk.node).record().boot_id;
+         verified_boot_id >= cluster.GetNode(disk.node).record().boot_id;
 }
 
 uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& stream) {
@@ -209,7 +209,7 @@ bool MayBeDropped(const ClusterState& cluster, const VolumeEntry& volume, size_t
   }
   const auto has_stopped_since_report = [&](DiskId disk) {
     return !CanHoldCopies(cluster, disk) &&
-           volume.loaded_report_time <= cluster.nodes().at(disk.node).lifecycle.state_change_time();
+           volume.loaded_report_time <= cluster.GetNode(disk.node).lifecycle.state_change_time();
   };
   if (run_index >= volume.record().runs.size()) return false;
   const std::vector<DiskId>& desired_disks = volume.record().runs[run_index].disks;
@@ -261,7 +261,7 @@ void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, Volum
     }
     if (IsInSingleRack(cluster, copies)) status.single_rack_home_bytes += desired.range.length;
     const size_t placed_count = std::ranges::count_if(desired.disks, [&](DiskId disk) {
-      return !IsDestroyed(cluster.nodes().at(disk.node).record(), disk.index);
+      return !IsDestroyed(cluster.GetNode(disk.node).record(), disk.index);
     });
     status.unplaced_bytes += (record.replica_count - placed_count) * desired.range.length;
   }
