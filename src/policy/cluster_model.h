@@ -64,8 +64,8 @@ struct ClusterModel {
 
   explicit ClusterModel(const Config& cluster_config);
 
-  // Takes the current nodes and their disks.
-  void UpdateNodes(const ClusterObservation& cluster);
+  // Takes the current nodes and their disks. Returns true if that can change a serving disk.
+  bool UpdateNodes(const ClusterObservation& cluster);
   // Also takes the current set of volumes, and their layouts.
   void UpdateMembership(const ClusterObservation& cluster);
   // Also advances the time, takes `current_cap`, and learns from the counters.
@@ -76,7 +76,8 @@ struct ClusterModel {
   const DiskModel& GetDisk(DiskId id) const { return nodes.at(id.node).disks.at(id.index); }
   // Returns the first home of `group` that has not failed.
   std::optional<DiskId> FindServingDisk(const HomeGroup& group) const;
-  VolumeLayout BuildLayout(const VolumeModel& volume) const;
+  // Rebuilds the layout and the summary of the homes.
+  void UpdateLayout(VolumeModel& volume);
   size_t CountSpinningDisks(const VolumeModel& volume) const;
   LogPressure SumLogPressure(NodePredicate is_included) const;
   // The number of logs that the current writes fill within `duration`.
@@ -135,7 +136,7 @@ struct ClusterModel {
   PolicyKind kind;
 
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
-  std::map<VolumeId, VolumeModel> volumes;
+  VolumeMap<VolumeModel> volumes;
 
   // Observed.
   TimePoint time;
@@ -163,14 +164,11 @@ struct ClusterModel {
   Decisions decisions;
 };
 
-// Calls visit(disk, read_share) for the serving disk of each home group.
+// Calls visit(disk, read_share) once for each disk that serves a home group.
 template <typename Visitor>
 void VisitServingDisks(const ClusterModel& model, const VolumeModel& volume, Visitor visit) {
-  for (const HomeGroup& group : volume.layout.groups) {
-    if (const auto disk = model.FindServingDisk(group)) {
-      visit(model.GetDisk(*disk), group.read_share);
-    }
-  }
+  for (const ServingDisk& disk : volume.serving_disks)
+    visit(model.GetDisk(disk.id), disk.read_share);
 }
 
 }  // namespace spindown

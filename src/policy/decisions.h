@@ -198,7 +198,12 @@ struct LogAssignment {
   };
 
   DiskTable<Disk> disks;
-  VolumeTable<std::vector<LogPair>> pairs;
+  std::vector<std::vector<LogPair>> pair_lists;  // The first ones are those of the groups.
+  VolumeTable<size_t> pair_list_indexes;
+
+  const std::vector<LogPair>& GetPairs(VolumeId id) const {
+    return pair_lists[pair_list_indexes[id]];
+  }
 };
 
 // In the order of the passes. A pass sees the results of earlier passes from the current plan, and

@@ -1,6 +1,9 @@
 #pragma once
 
-// What follows from the current ClusterObservation alone. Each plan computes it anew.
+// What follows from the current ClusterObservation alone. What depends on the homes of a volume is
+// computed only when they or their disks change, and the rest in each plan.
+
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <optional>
@@ -40,6 +43,7 @@ struct ObservedDisk {
   bool is_retired = false;
   bool is_destroyed = false;  // As declared by an operator.
   bool has_homes = false;
+  uint32_t volume_count = 0;  // Of those with a footprint on it.
 
   // What its homes lack.
   uint64_t pending_bytes = 0;
@@ -82,13 +86,39 @@ struct ObservedNode {
   }
 };
 
+// The home groups of a volume that one disk serves.
+struct ServingDisk {
+  DiskId id;
+  double share = 0;  // See HomeGroup.
+  double read_share = 0;
+};
+
+// A pass reads a summary instead of the homes or the report unless the summary shows an exception.
+// That keeps its cost at one or two cache lines for each volume.
 struct ObservedVolume {
   VolumeId id = 0;
   const VolumeObservation* observation = nullptr;  // Valid during one call of the policy.
   std::optional<uint64_t> change_count;            // At which `layout` was built.
   VolumeLayout layout;
 
-  VolumeClass volume_class() const { return observation->record.volume_class; }
+  // A summary of the record and the state.
+  VolumeClass stored_class = VolumeClass::kStandard;
+  bool has_sealed_stream = false;
+  // No home is being copied, and the first home of each group serves it.
+  bool has_regular_homes = false;
+  uint64_t size = 0;
+  absl::InlinedVector<ServingDisk, 2> serving_disks;  // In the order of their first groups.
+  absl::InlinedVector<DiskId, 4> stream_disks;
+
+  // A summary of the rest of the observation.
+  NodeId manager = 0;
+  TimePoint manager_hold_end;
+  bool has_command = false;
+  bool has_pending_bytes = false;
+  // It serves, all its usable homes are verified, and it waits for no node and no disk.
+  bool has_regular_report = false;
+
+  VolumeClass volume_class() const { return stored_class; }
 };
 
 // The costs of the members' disks, for decisions that concern no particular disk.

@@ -84,7 +84,7 @@ bool IsHardCapReached(const ClusterModel& model) {
          powered_count >= model.decisions.cap.machine_count.value_or(0);
 }
 
-bool IsManagerHeld(const ClusterModel& model, const VolumeObservation& volume) {
+bool IsManagerHeld(const ClusterModel& model, const VolumeModel& volume) {
   if (model.time >= volume.manager_hold_end || volume.manager == 0) return false;
   const NodeModel& node = model.nodes[volume.manager];
   return model.IsAvailable(node) && !node.is_avoided && !node.is_evacuating &&
@@ -156,8 +156,7 @@ class PlanningPolicy final : public PowerPolicy {
     LearnUsage(model_);
     RunPasses();
 
-    std::erase_if(plan_.volumes,
-                  [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
+    plan_.volumes.EraseIf([&](const auto& entry) { return !model_.volumes.contains(entry.first); });
     manager_planner_.PlanManagers(model_, plan_);
     plan_.shed_reserve = model_.decisions.reserve.nodes;
     plan_.cap_obstacle = model_.decisions.cap.blocked_reason;
@@ -217,8 +216,8 @@ class PlanningPolicy final : public PowerPolicy {
     VolumePlan& plan = plan_.volumes[volume.id];
     plan.power_state = is_capped ? VolumePowerState::kSleeping : state.power_state;
     plan.reason = is_capped ? "a power cap keeps its servers off" : state.reason;
-    plan.log_pairs = model_.decisions.logs.pairs[volume.id];
-    if (IsManagerHeld(model_, *volume.observation)) plan.manager = volume.observation->manager;
+    plan.log_pairs = model_.decisions.logs.GetPairs(volume.id);
+    if (IsManagerHeld(model_, volume)) plan.manager = volume.manager;
   }
 
   ClusterModel model_;

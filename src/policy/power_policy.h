@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/config/config.h"
@@ -12,6 +13,7 @@
 #include "metadata/roles_record.h"
 #include "policy/energy_cause.h"
 #include "policy/observation.h"
+#include "policy/volume_map.h"
 
 namespace spindown {
 
@@ -39,8 +41,8 @@ enum class VolumePowerState : uint8_t { kActive, kReduced, kSleeping };
 
 struct VolumePlan {
   VolumePowerState power_state = VolumePowerState::kActive;
-  std::string reason;  // For the event log and `volume explain`.
-  NodeId manager = 0;  // A running node, or 0 if there is none.
+  std::string_view reason;  // A literal, for the event log and `volume explain`.
+  NodeId manager = 0;       // A running node, or 0 if there is none.
   std::vector<LogPair> log_pairs;
   bool operator==(const VolumePlan&) const = default;
 };
@@ -49,7 +51,7 @@ struct VolumePlan {
 // the node powers off, and delays a boot that would exceed a hard cap.
 struct PowerPlan {
   std::map<NodeId, NodePlan> nodes;
-  std::map<VolumeId, VolumePlan> volumes;
+  VolumeMap<VolumePlan> volumes;
   // Powered nodes that can go off together now and leave every awake volume a powered home.
   std::vector<NodeId> shed_reserve;
   std::string cap_obstacle;  // What prevents meeting the cap. Empty if nothing does.

@@ -387,6 +387,7 @@ class PowerCapTest : public PolicyFixture {
   void AddStream(NodeId first, NodeId second) {
     cluster_.volumes.at(1).state.streams = {
         {.members = {{{.disk = {first, 0}}, {.disk = {second, 0}}}}}};
+    ++cluster_.volumes.at(1).change_count;
   }
 };
 
@@ -503,6 +504,7 @@ TEST_F(PowerCapTest, EmptyStreamOfABlockedRecoveryDoesNotPreventAnExchange) {
   volume.report.needed_nodes = {5};
   volume.state.streams = {{.epoch = 1, .members = {{{.disk = {1, 0}}, {.disk = {5, 0}}}}},
                           {.epoch = 2, .members = {{{.disk = {2, 0}}, {.disk = {3, 0}}}}}};
+  ++volume.change_count;
   const PowerPlan plan = policy_->PreviewCap(cluster_, {.max_machine_count = 2});
   EXPECT_EQ(plan.cap_obstacle, "");
   EXPECT_TRUE(plan.nodes.at(1).should_be_powered);

@@ -2,10 +2,10 @@
 
 // One value for each node, disk or volume. A key that was never written reads as the default value.
 
-#include <absl/container/node_hash_map.h>
 #include <boost/container/vector.hpp>
 
 #include "base/identifiers.h"
+#include "policy/volume_map.h"
 
 namespace spindown {
 
@@ -46,6 +46,7 @@ class DiskTable {
   NodeTable<IndexedTable<Value>> nodes_;
 };
 
+// Writing a new key invalidates references.
 template <typename Value>
 class VolumeTable {
  public:
@@ -55,9 +56,10 @@ class VolumeTable {
   }
   Value& operator[](VolumeId id) { return values_[id]; }
   bool contains(VolumeId id) const { return values_.contains(id); }
+  void Reserve(size_t count) { values_.reserve(count); }
 
  private:
-  absl::node_hash_map<VolumeId, Value> values_;
+  VolumeMap<Value> values_;
 };
 
 }  // namespace spindown

@@ -79,7 +79,7 @@ Task<> Planner::UpdatePlan() {
         return ComputePlanDelta(*previous, context.policy->UpdatePlan(context.observation));
       });
   PlanDelta delta = co_await computed;
-  delta.plan.volumes.swap(plan_->volumes);
+  delta.plan.volumes = std::move(plan_->volumes);
   *plan_ = std::move(delta.plan);
   for (auto& [id, plan] : delta.volumes) SetVolumePlan(id, std::move(plan));
   ++plan_count_;
@@ -100,7 +100,7 @@ void Planner::SetVolumePlan(VolumeId id, std::optional<VolumePlan> plan) {
     cluster_.MarkVolumeChanged(id, VolumeChange::kPlan);
     if (previous != nullptr && previous->power_state != plan->power_state) {
       events_.RecordEvent(kEventTypes[std::to_underlying(plan->power_state)], volume->record().name,
-                          plan->reason);
+                          std::string(plan->reason));
     }
   }
   plan_->volumes[id] = *std::move(plan);

@@ -77,10 +77,11 @@ Task<Result<>> WaitForVolume(const LeaderView& view, Planner& planner, VolumeId 
   if (is_done) co_return {};
   const VolumeStatus status = GetVolumeStatus(view, *volume);
   const VolumePlan* const plan = view.planner.FindVolumePlan(id);
-  co_return MakeError(
-      ErrorCode::kTimeout, "volume {} did not {} within {:.0f} s; it is {}: {}",
-      volume->record().name, goal, ToSeconds(timeout), FormatEnum(status.condition),
-      status.blocked_reason.empty() && plan != nullptr ? plan->reason : status.blocked_reason);
+  co_return MakeError(ErrorCode::kTimeout, "volume {} did not {} within {:.0f} s; it is {}: {}",
+                      volume->record().name, goal, ToSeconds(timeout), FormatEnum(status.condition),
+                      status.blocked_reason.empty() && plan != nullptr
+                          ? plan->reason
+                          : std::string_view(status.blocked_reason));
 }
 
 // Allows for a shutdown, a boot and staggered spin-ups.

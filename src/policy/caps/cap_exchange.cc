@@ -85,6 +85,7 @@ std::vector<std::vector<NodeId>> ListNeededCopies(const ClusterModel& model) {
     return disk.is_usable && !disk.is_retired && !model.nodes[id.node].is_evacuating;
   };
   for (const auto& [id, volume] : model.volumes) {
+    if (volume.has_regular_homes) continue;
     const uint32_t replica_count = volume.observation->record.replica_count;
     for (const HomeGroup& group : volume.layout.groups) {
       if (group.copy_targets.empty()) continue;

@@ -14,10 +14,10 @@ constexpr char kSavedFormatVersion = 3;
 
 }  // namespace
 
-void ReadHistory::Observe(const Sample& sample) {
+void ReadHistory::Observe(const Sample& sample, const SampleInterval& interval) {
   spin_up_time_ = sample.spin_up_time;
   is_cluster_busy_ = sample.is_cluster_busy;
-  UpdateAverages(sample);
+  UpdateAverages(sample, interval);
   idle_time_ = sample.read_count > 0 ? 0s : idle_time_ + sample.elapsed;
   episode_idle_time_ += sample.elapsed;
   if (episode_) {
@@ -80,8 +80,8 @@ bool ReadHistory::IsSteady() const {
   return episode_ && episode_->active_minute_count >= kParameters.history.steady_minute_count;
 }
 
-void ReadHistory::UpdateAverages(const Sample& sample) {
-  const double decay = GetDecayFactor(sample.elapsed, kParameters.history.history_time_constant);
+void ReadHistory::UpdateAverages(const Sample& sample, const SampleInterval& interval) {
+  const double decay = interval.GetDecay(kParameters.history.history_time_constant).factor;
   const bool is_idle = !episode_ && !schedule_.GetForecast();
   for (WakeStatistics* statistics :
        {&learned_.bursts, &learned_.unscheduled_starts, &busy_time_starts_}) {
@@ -94,9 +94,9 @@ void ReadHistory::UpdateAverages(const Sample& sample) {
   }
   burst_sizes_.sum *= decay;
   burst_sizes_.square_sum *= decay;
-  read_rate_.AddSample(sample.read_count, sample.elapsed);
-  home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
-  hourly_home_read_rate_.AddSample(sample.home_read_count, sample.elapsed);
+  read_rate_.AddSample(sample.read_count, interval);
+  home_read_rate_.AddSample(sample.home_read_count, interval);
+  hourly_home_read_rate_.AddSample(sample.home_read_count, interval);
   learned_.peak_read_rate = std::max(learned_.peak_read_rate * decay, read_rate_.per_second());
   const double sustained_rate =
       std::min(home_read_rate_.per_second(),

@@ -44,7 +44,9 @@ class ReadHistory {
     bool is_cluster_busy = false;
   };
 
-  void Observe(const Sample& sample);
+  void Observe(const Sample& sample) { Observe(sample, SampleInterval(sample.elapsed)); }
+  // `interval` must be that of `sample.elapsed`.
+  void Observe(const Sample& sample, const SampleInterval& interval);
 
   // Since the last read, even a cached one, or since the first observation.
   Duration idle_time() const { return idle_time_; }
@@ -100,7 +102,7 @@ class ReadHistory {
   };
 
   bool IsSteady() const;
-  void UpdateAverages(const Sample& sample);
+  void UpdateAverages(const Sample& sample, const SampleInterval& interval);
   void RecordReads(const Sample& sample);
   void RecordStart();
   void RecordWake(WakeStatistics& statistics) const;

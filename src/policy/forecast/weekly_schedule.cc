@@ -34,41 +34,48 @@ void WeeklySchedule::Observe(WallTime now, bool is_busy, uint64_t home_read_coun
   is_slot_busy_ = is_slot_busy_ || is_busy;
   slot_home_read_count_ += home_read_count;
 
-  uint8_t daily_level = kUnobserved;
-  forecast_level_ = kUnobserved;
-  for (const int64_t slot : {*slot_, GetSlot(now + kParameters.schedule.lead_time)}) {
-    const uint8_t level = GetRecurringLevel(slot);
-    daily_level = std::max(daily_level, level);
-    if (GetLevel(slot) != kSuspended) forecast_level_ = std::max(forecast_level_, level);
-  }
-  is_time_known_ = daily_level != kUnobserved;
-  if (is_busy || daily_level < kBusy) last_correct_time_ = now;
+  const int64_t lead_slot = GetSlot(now + kParameters.schedule.lead_time);
+  if (forecast_lead_slot_ != lead_slot) UpdateForecast(lead_slot);
+  if (is_busy || !is_daily_level_busy_) last_correct_time_ = now;
   const bool was_suspended = std::exchange(
       is_suspended_, now - last_correct_time_ > kParameters.schedule.suspension_delay);
   if (!is_suspended_ || was_suspended) return;
   for (int64_t slot = GetSlot(now - kParameters.schedule.suspension_delay); slot < *slot_; ++slot) {
     if (GetLevel(slot) == kIdle) GetLevel(slot) = kSuspended;
   }
+  forecast_lead_slot_.reset();
+}
+
+void WeeklySchedule::UpdateForecast(int64_t lead_slot) {
+  uint8_t daily_level = kUnobserved;
+  uint8_t forecast_level = kUnobserved;
+  for (const int64_t slot : {*slot_, lead_slot}) {
+    const uint8_t level = GetRecurringLevel(slot);
+    daily_level = std::max(daily_level, level);
+    if (GetLevel(slot) != kSuspended) forecast_level = std::max(forecast_level, level);
+  }
+  forecast_lead_slot_ = lead_slot;
+  is_time_known_ = daily_level != kUnobserved;
+  is_daily_level_busy_ = daily_level >= kBusy;
+  forecast_.reset();
+  if (forecast_level >= kBusy)
+    forecast_ = std::exp2((forecast_level - kBusy) / kLevelsPerDoubling) - 1;
 }
 
 void WeeklySchedule::MarkBusy(WallTime time) {
   if (GetSlot(time) == slot_) return;
   uint8_t& level = GetLevel(GetSlot(time));
   level = std::max(level, kBusy);
-}
-
-std::optional<double> WeeklySchedule::GetForecast() const {
-  if (is_suspended_ || forecast_level_ < kBusy) return std::nullopt;
-  return std::exp2((forecast_level_ - kBusy) / kLevelsPerDoubling) - 1;
+  forecast_lead_slot_.reset();
 }
 
 void WeeklySchedule::RestoreLevels(const Levels& levels) {
-  levels_ = levels;
+  levels_.front() = levels;
   SummarizeLevels();
 }
 
 uint8_t& WeeklySchedule::GetLevel(int64_t slot) {
-  return levels_[((slot % kSlotCount) + kSlotCount) % kSlotCount];
+  return levels_.front()[((slot % kSlotCount) + kSlotCount) % kSlotCount];
 }
 
 uint8_t WeeklySchedule::GetRecurringLevel(int64_t slot) {
@@ -99,9 +106,10 @@ void WeeklySchedule::FinishSlot() {
 }
 
 void WeeklySchedule::SummarizeLevels() {
-  const int64_t observed_count = kSlotCount - std::ranges::count(levels_, kUnobserved);
+  forecast_lead_slot_.reset();
+  const int64_t observed_count = kSlotCount - std::ranges::count(levels(), kUnobserved);
   const int64_t busy_count =
-      std::ranges::count_if(levels_, [](uint8_t level) { return level >= kBusy; });
+      std::ranges::count_if(levels(), [](uint8_t level) { return level >= kBusy; });
   has_been_busy_ = busy_count > 0;
   is_day_known_ = observed_count * kSlotDuration >= 20h;
   is_continuous_ = 100 * busy_count > kParameters.schedule.continuous_percent * observed_count;

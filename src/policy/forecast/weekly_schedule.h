@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/units.h"
 
@@ -24,7 +25,7 @@ class WeeklySchedule {
 
   // Returns the home reads per second expected now or within minutes, or nullopt if the volume is
   // expected to be idle.
-  std::optional<double> GetForecast() const;
+  std::optional<double> GetForecast() const { return is_suspended_ ? std::nullopt : forecast_; }
   // True if this time of day has been observed before.
   bool is_time_known() const { return is_time_known_; }
 
@@ -35,17 +36,19 @@ class WeeklySchedule {
 
   bool has_been_busy() const { return has_been_busy_; }
 
-  const Levels& levels() const { return levels_; }
+  const Levels& levels() const { return levels_.front(); }
   void RestoreLevels(const Levels& levels);
 
  private:
   uint8_t& GetLevel(int64_t slot);
   // The highest level at this time of day, or at most idle if its reads do not recur.
   uint8_t GetRecurringLevel(int64_t slot);
+  void UpdateForecast(int64_t lead_slot);
   void FinishSlot();
   void SummarizeLevels();
 
-  Levels levels_{};
+  // One element. Few samples need it, and the state of the others stays compact without it.
+  std::vector<Levels> levels_{Levels{}};
   bool is_day_known_ = false;
   bool is_continuous_ = false;
   bool has_been_busy_ = false;
@@ -55,7 +58,10 @@ class WeeklySchedule {
   WallTime last_correct_time_;
   bool is_suspended_ = false;
   bool is_time_known_ = false;
-  uint8_t forecast_level_ = 0;
+  // These follow from the levels of `slot_` and of the slot at the lead time.
+  std::optional<int64_t> forecast_lead_slot_;  // Unset while they are outdated.
+  bool is_daily_level_busy_ = false;
+  std::optional<double> forecast_;
 };
 
 }  // namespace spindown

@@ -312,10 +312,16 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
   // The first group spins without volumes too, so that the first write to a new one need not wait.
   std::vector<bool> is_group_used(groups_.size());
   is_group_used[0] = !logs_on_homes;
+  result.pair_lists = group_pairs;
+  result.pair_list_indexes.Reserve(model.volumes.size());
   for (const auto& [id, volume] : model.volumes) {
-    std::vector<LogPair>& pairs = result.pairs[id];
+    result.pair_list_indexes[id] = result.pair_lists.size();
+    std::vector<LogPair> pairs;
     if (logs_on_homes) pairs = BuildHomePairs(model, volume);
-    if (!pairs.empty()) continue;
+    if (!pairs.empty()) {
+      result.pair_lists.push_back(std::move(pairs));
+      continue;
+    }
     const size_t first_index =
         group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
     // A volume overflows into further groups if it fills logs faster than its group replaces them,
@@ -326,11 +332,17 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
     const size_t min_count = inherited == inherited_group_counts_.end() ? 1 : inherited->second;
     const size_t group_count = std::min({std::max(min_count, 1 + static_cast<size_t>(load)),
                                          kParameters.logs.max_groups_per_volume, groups_.size()});
+    if (group_count == 1) {
+      result.pair_list_indexes[id] = first_index;
+      is_group_used[first_index] = true;
+      continue;
+    }
     for (size_t offset = 0; offset < group_count; ++offset) {
       const size_t index = (first_index + offset) % groups_.size();
       pairs.insert(pairs.end(), group_pairs[index].begin(), group_pairs[index].end());
       is_group_used[index] = true;
     }
+    result.pair_lists.push_back(std::move(pairs));
   }
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (!is_group_used[index]) continue;
@@ -456,7 +468,7 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
 }
 
 void LogPlanner::AssignVolumes(const ClusterModel& model) {
-  std::erase_if(group_indexes_, [&](const auto& entry) {
+  group_indexes_.EraseIf([&](const auto& entry) {
     return !model.volumes.contains(entry.first) || entry.second >= groups_.size();
   });
   for (LogGroup& group : groups_) group.load = 0;

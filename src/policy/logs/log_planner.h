@@ -38,7 +38,7 @@ class LogPlanner {
 
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;
-  std::map<VolumeId, size_t> group_indexes_;
+  VolumeMap<size_t> group_indexes_;
   bool has_planned_ = false;
   // The time of the first plan, if it started from restored groups. Write rates and steady volumes
   // are unknown for a while afterwards, which must not change the groups.

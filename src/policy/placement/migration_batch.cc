@@ -36,6 +36,7 @@ MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
   auto& times = result.last_move_times;
   if (std::ranges::none_of(times, [](const auto& time) { return time.has_value(); })) return result;
   for (const auto& [id, volume] : model.volumes) {
+    if (volume.has_regular_homes) continue;
     for (const HomeGroup& group : volume.layout.groups) {
       if (group.copy_targets.empty()) continue;
       for (const DiskId disk : group.readable_disks) {

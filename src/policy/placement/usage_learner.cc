@@ -151,7 +151,7 @@ void LearnUsage(ClusterModel& model) {
   for (auto& [id, volume] : model.volumes) SampleRuns(model.config.policy, run_time, volume);
   prices.typical_off_peak_share = MeasureMedianOffPeakShare(model);
   model.leading_run_shares = MeasureLeadingShares(model);
-  for (auto& [id, volume] : model.volumes) volume.layout = model.BuildLayout(volume);
+  for (auto& [id, volume] : model.volumes) model.UpdateLayout(volume);
 }
 
 double EstimateStallRate(const VolumeModel& volume, const StallRisk& risk) {

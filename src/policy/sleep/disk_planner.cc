@@ -19,10 +19,9 @@ bool IsOverStallBudget(const ClusterModel& model, const VolumeModel& volume) {
   return model.GetState(volume).stall_decision == StallDecision::kOverBudget;
 }
 
-void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
-                     DiskId id, EnergyCause cause, DiskUse& use) {
+void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, DiskId id,
+                     EnergyCause cause, DiskUse& use) {
   use.is_read_preferred = true;
-  if (!group.copy_targets.empty()) use.is_copying = true;
   if (model.decisions.sleep.disks[id].stall_decision == StallDecision::kOverBudget) {
     use.is_needed_for_homes = true;
     use.AddCause(EnergyCause::kStallBudget);
@@ -51,11 +50,12 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
     // A spinning home serves until a preferred one spins. For a sleeping volume that would never
     // end, and the disk would attract the reads of its other volumes.
     if (!has_home || (is_spinning && !has_spinning_home && state.is_awake())) {
-      MarkServingDisk(model, volume, group, id, state.cause, use);
+      MarkServingDisk(model, volume, id, state.cause, use);
+      if (!group.copy_targets.empty()) use.is_copying = true;
     } else if (state.power_state == VolumePowerState::kActive) {
       const bool is_overloaded = state.last_overload_time && !state.is_commanded;
-      MarkServingDisk(model, volume, group, id,
-                      is_overloaded ? EnergyCause::kReadLoad : state.cause, use);
+      MarkServingDisk(model, volume, id, is_overloaded ? EnergyCause::kReadLoad : state.cause, use);
+      if (!group.copy_targets.empty()) use.is_copying = true;
     }
     if (volume.volume_class() == VolumeClass::kLatency) use.has_latency_home = true;
     if (!model.nodes[id.node].is_avoided) {
@@ -67,23 +67,39 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
   }
 }
 
+// True if MarkGroup would do nothing except MarkServingDisk for the first home of each group.
+bool UsesOnlyServingDisks(const ClusterModel& model, const VolumeModel& volume) {
+  const VolumeStates::Volume& state = model.GetState(volume);
+  const auto can_serve = [&](const ServingDisk& disk) {
+    const NodeModel& node = model.nodes[disk.id.node];
+    return model.IsPlannedOn(node) && !node.is_avoided &&
+           (!state.is_awake() || IsSpinning(model.GetDisk(disk.id).report.state));
+  };
+  return volume.has_regular_homes && state.power_state != VolumePowerState::kActive &&
+         !state.should_reclaim_eagerly && !state.is_commanded &&
+         volume.volume_class() != VolumeClass::kLatency &&
+         std::ranges::all_of(volume.serving_disks, can_serve);
+}
+
 // Reads of data that the serving homes still lack go to the logs, which must then spin too.
-void MarkUnreclaimedLogs(const ClusterModel& model, const VolumeObservation& volume,
+void MarkUnreclaimedLogs(const ClusterModel& model, const VolumeModel& volume,
                          DiskTable<DiskUse>& uses) {
+  const auto is_marked = [&](DiskId id) {
+    return uses[id].is_needed_for_log_reads && uses[id].cause <= EnergyCause::kLogs;
+  };
+  if (std::ranges::all_of(volume.stream_disks, is_marked)) return;
   std::optional<Duration> pending_age;
-  for (const HomeDiskReport& report : volume.report.home_disks) {
+  for (const HomeDiskReport& report : volume.observation->report.home_disks) {
     if (report.pending_bytes > 0 && uses[report.disk].is_needed_for_homes) {
       pending_age = std::max(pending_age.value_or(0s), report.pending_age);
     }
   }
   if (!pending_age) return;
-  for (const StreamRecord& stream : volume.state.streams) {
-    for (const StreamMember& member : stream.members) {
-      if (model.IsWithin(model.decisions.logs.disks[member.disk].last_member_time,
-                         *pending_age + kParameters.disks.log_switch_time)) {
-        uses[member.disk].is_needed_for_log_reads = true;
-        uses[member.disk].AddCause(EnergyCause::kLogs);
-      }
+  for (const DiskId id : volume.stream_disks) {
+    if (model.IsWithin(model.decisions.logs.disks[id].last_member_time,
+                       *pending_age + kParameters.disks.log_switch_time)) {
+      uses[id].is_needed_for_log_reads = true;
+      uses[id].AddCause(EnergyCause::kLogs);
     }
   }
 }
@@ -152,17 +168,25 @@ DiskTable<DiskUse> PlanDiskUses(const ClusterModel& model) {
     }
   }
   for (const auto& [id, volume] : model.volumes) {
-    for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
-    if (!model.GetState(volume).has_sustained_writes) continue;
+    const VolumeStates::Volume& state = model.GetState(volume);
+    if (UsesOnlyServingDisks(model, volume)) {
+      for (const ServingDisk& disk : volume.serving_disks) {
+        MarkServingDisk(model, volume, disk.id, state.cause, uses[disk.id]);
+      }
+    } else {
+      for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
+    }
+    if (!state.has_sustained_writes) continue;
     for (const HomeDiskReport& report : volume.observation->report.home_disks) {
       if (report.pending_bytes > 0) uses[report.disk].takes_sustained_writes = true;
     }
   }
   for (const auto& [id, volume] : model.volumes) {
+    if (!volume.has_pending_bytes) continue;
     if (model.IsAwake(volume) || IsOverStallBudget(model, volume)) {
-      MarkUnreclaimedLogs(model, *volume.observation, uses);
+      MarkUnreclaimedLogs(model, volume, uses);
     }
-    MarkCatchUpSourceLogs(model, *volume.observation, uses);
+    if (volume.has_sealed_stream) MarkCatchUpSourceLogs(model, *volume.observation, uses);
   }
   // A home that wakes catches up at once.
   for (const NodeModel& node : model.nodes) {

@@ -14,6 +14,7 @@ TEST_F(DiskPlannerTest, LogThatACatchUpHasWokenSpinsUntilTheCatchUpEnds) {
   const DiskId standby_log{2, 5};
   VolumeObservation& volume = cluster_.volumes.at(id);
   volume.state.streams = {{.members = {{{woken_log}, {standby_log}}}, .end_index = 1}};
+  ++volume.change_count;
   volume.report.home_disks = {{.disk = GetHome(id, 0), .pending_bytes = kGiB, .pending_age = 24h}};
   GetDisk(woken_log).state = DiskState::kSpinningUp;
   RunFor(1min);

@@ -31,35 +31,46 @@ void DemandUnverifiedHomes(const ClusterModel& model, const VolumeModel& volume,
   }
 }
 
-void DemandHomes(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
-                 HomeDemands& result) {
+void DemandServer(const ClusterModel& model, const VolumeModel& volume, const ServingDisk& disk,
+                  HomeDemands& result) {
+  const NodeId id = disk.id.node;
+  if (model.IsAwake(volume)) result.demands.Raise(id, NodeDemand::kServing);
+  HomeDemands::Node& node = result.nodes[id];
+  if (volume.is_resident()) node.resident_size += disk.share * static_cast<double>(volume.size);
+  if (volume.volume_class() == VolumeClass::kArchive) return;
+  result.demands.Raise(id, NodeDemand::kLastHome);
+  node.is_permanent = true;
+  node.has_last_homes = true;
+  node.resident_size +=
+      disk.read_share * kParameters.placement.core_volume_weight * model.disk_costs.mean_capacity;
+}
+
+bool NeedsEveryHome(const ClusterModel& model, const VolumeModel& volume) {
+  return model.GetState(volume).power_state == VolumePowerState::kActive ||
+         volume.volume_class() == VolumeClass::kLatency;
+}
+
+// False if DemandOtherHomes has no effect for any group.
+bool MayNeedOtherHomes(const ClusterModel& model, const VolumeModel& volume) {
+  const auto is_running = [&](const ServingDisk& disk) {
+    return model.nodes[disk.id.node].is_running();
+  };
+  return !volume.has_regular_homes || NeedsEveryHome(model, volume) ||
+         (model.IsAwake(volume) && !std::ranges::all_of(volume.serving_disks, is_running));
+}
+
+void DemandOtherHomes(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
+                      HomeDemands& result) {
   for (const DiskId disk : group.copy_targets) {
     result.demands.Raise(disk.node, NodeDemand::kRepair);
   }
   const std::optional<DiskId> serving_disk = model.FindServingDisk(group);
   if (!serving_disk) return;
   const NodeModel& server = model.nodes[serving_disk->node];
-  if (model.IsAwake(volume)) result.demands.Raise(server.id, NodeDemand::kServing);
-  if (volume.is_resident()) {
-    result.nodes[server.id].resident_size +=
-        group.share * static_cast<double>(volume.observation->record.size);
-  }
   if (!group.copy_targets.empty()) result.demands.Raise(server.id, NodeDemand::kRepair);
-  if (volume.volume_class() != VolumeClass::kArchive) {
-    result.demands.Raise(server.id, NodeDemand::kLastHome);
-    result.nodes[server.id].is_permanent = true;
-    result.nodes[server.id].has_last_homes = true;
-    result.nodes[server.id].resident_size += group.read_share *
-                                             kParameters.placement.core_volume_weight *
-                                             model.disk_costs.mean_capacity;
-  }
-
   for (const DiskId disk : group.readable_disks) {
     const NodeModel& node = model.nodes[disk.node];
-    if (model.GetState(volume).power_state == VolumePowerState::kActive ||
-        volume.volume_class() == VolumeClass::kLatency) {
-      result.demands.Raise(node.id, NodeDemand::kSecondHome);
-    }
+    if (NeedsEveryHome(model, volume)) result.demands.Raise(node.id, NodeDemand::kSecondHome);
     // Another home stays powered until the serving node has booted. A draining one does too,
     // and a cap must count it, or it would wait for a boot that waits for its power-off.
     const bool is_powered =
@@ -129,8 +140,13 @@ HomeDemands PlanNodeDemands(const ClusterModel& model) {
     }
   }
   for (const auto& [id, volume] : model.volumes) {
+    for (const ServingDisk& disk : volume.serving_disks) DemandServer(model, volume, disk, result);
+    if (MayNeedOtherHomes(model, volume)) {
+      for (const HomeGroup& group : volume.layout.groups)
+        DemandOtherHomes(model, volume, group, result);
+    }
+    if (volume.has_regular_report) continue;
     DemandUnverifiedHomes(model, volume, result);
-    for (const HomeGroup& group : volume.layout.groups) DemandHomes(model, volume, group, result);
     DemandWaitedNodes(volume.observation->report, result);
     if (model.cap) DemandUndrainableLoggers(model, *volume.observation, result);
   }

@@ -28,10 +28,10 @@ void AddExposure(SleepCandidate::Exposure exposure, SleepCandidate& candidate) {
   }
 }
 
-bool IsKeptAwake(const ClusterModel& model, const VolumeStates& states, const VolumeModel& volume) {
+bool IsKeptAwake(const VolumeStates& states, const VolumeModel& volume) {
   return volume.history.has_been_read() &&
-         HasServingDisk(model, states, volume, StallDecision::kOverBudget) &&
-         !HasServingDisk(model, states, volume, StallDecision::kWithinBudget);
+         HasServingDisk(states, volume, StallDecision::kOverBudget) &&
+         !HasServingDisk(states, volume, StallDecision::kWithinBudget);
 }
 
 StallDecision ToStallDecision(bool is_within_budget) {
@@ -52,11 +52,9 @@ void AddSlotCandidates(const ClusterModel& model, const CandidateIndexes& indexe
 
 }  // namespace
 
-bool HasServingDisk(const ClusterModel& model, const VolumeStates& states,
-                    const VolumeModel& volume, StallDecision decision) {
-  return std::ranges::any_of(volume.layout.groups, [&](const HomeGroup& group) {
-    const std::optional<DiskId> disk = model.FindServingDisk(group);
-    return disk && states.disks[*disk].stall_decision == decision;
+bool HasServingDisk(const VolumeStates& states, const VolumeModel& volume, StallDecision decision) {
+  return std::ranges::any_of(volume.serving_disks, [&](const ServingDisk& disk) {
+    return states.disks[disk.id].stall_decision == decision;
   });
 }
 
@@ -116,8 +114,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
     }
   }
   for (const VolumeModel* volume : idle_volumes) {
-    states.volumes[volume->id].stall_decision =
-        ToStallDecision(!IsKeptAwake(model, states, *volume));
+    states.volumes[volume->id].stall_decision = ToStallDecision(!IsKeptAwake(states, *volume));
   }
   for (const auto [archive, index] : archive_candidates) {
     states.volumes[archive->id].stall_decision = ToStallDecision(is_selected[index]);

@@ -11,7 +11,6 @@ namespace spindown {
 void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* const> idle_volumes,
                       VolumeStates& states);
 
-bool HasServingDisk(const ClusterModel& model, const VolumeStates& states,
-                    const VolumeModel& volume, StallDecision decision);
+bool HasServingDisk(const VolumeStates& states, const VolumeModel& volume, StallDecision decision);
 
 }  // namespace spindown

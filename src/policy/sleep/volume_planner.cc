@@ -34,8 +34,8 @@ VolumeStates::Volume GetPreviousState(const ClusterModel& model, const VolumeMod
 
 // A `volume sleep` command holds until a read needs a home.
 std::optional<Decision> DecideByCommand(const ClusterModel& model, const VolumeModel& volume) {
+  if (!volume.has_command) return std::nullopt;
   const std::optional<VolumeCommand>& command = volume.observation->command;
-  if (!command) return std::nullopt;
   if (!command->should_sleep) {
     if (!model.IsWithin(command->time, kParameters.volumes.wake_command_hold_time)) {
       return std::nullopt;
@@ -159,7 +159,7 @@ Decision DecideIdle(const ClusterModel& model, const VolumeStates& states,
     return {kReduced, "idle, but its expected stalls exceed the stall budget", kStallBudget};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
-  if (HasServingDisk(model, states, volume, StallDecision::kOverBudget)) {
+  if (HasServingDisk(states, volume, StallDecision::kOverBudget)) {
     return {kSleeping, "idle, but the stall budget keeps one or more of its disks spinning"};
   }
   return {kSleeping, "idle, and its expected stalls fit the stall budget"};
@@ -224,6 +224,7 @@ void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {
 
 VolumeStates PlanVolumeStates(const ClusterModel& model) {
   VolumeStates states;
+  states.volumes.Reserve(model.volumes.size());
   std::vector<const VolumeModel*> idle_volumes;
   for (const auto& [id, volume] : model.volumes) {
     VolumeStates::Volume& state = states.volumes[id] = GetPreviousState(model, volume);
