@@ -136,7 +136,8 @@ Result<> ClusterLauncher::WaitForStatus(Duration timeout,
   options.response_timeout = 10s;
   ApiClient client(options);
   return WaitUntil(timeout, [&]() -> Result<> {
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson status, client.Call({.target = "/v1/status?volume_limit=40"}));
+    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson status,
+                              client.Call({.target = "/v1/status?volume_limit=40"}));
     if (status.value("feature_level", 0U) < kSupportedFeatureLevel) {
       return MakeError(ErrorCode::kUnsupportedVersion, "the controller {}", kOldReleaseAdvice);
     }

@@ -99,6 +99,7 @@ Scenario DrawScenario(Random& random) {
       DrawChoice(memory_random, {256 * kKiB, 8 * kMiB, 4 * kGiB, 4 * kGiB});
   Random plan_random(Random(random)() + 40);
   scenario.cluster.plan_duration = DrawChoice(plan_random, {0ms, 0ms, 5ms, 50ms, 300ms});
+  scenario.checks_plans = plan_random.DrawBernoulli(0.25);
   scenario.has_snapshots = Random(Random(random)() + 25).DrawBernoulli(kSnapshotProbability);
   if (Random bmc_random(Random(random)() + 31); bmc_random.DrawBernoulli(kStandardBmcProbability)) {
     scenario.cluster.bmc_state_lag = DrawChoice<Duration>(bmc_random, {0s, 20s, kMaxBmcStateDelay});

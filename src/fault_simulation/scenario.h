@@ -20,6 +20,7 @@ struct Scenario {
   Duration max_client_idle_time{};
   Duration fault_phase_duration{};
   Duration max_fault_interval{};
+  bool checks_plans = false;  // It doubles the cost of each plan.
   bool has_snapshots = false;
 };
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "fault_simulation/plan_checker.h"
 #include "fault_simulation/scenario.h"
 #include "metadata/records.h"
 
@@ -92,6 +93,16 @@ struct SimulationContext {
                     ToSeconds(GetElapsedTime()));
   }
 
+  SimulatedClusterOptions MakeClusterOptions() {
+    SimulatedClusterOptions options = scenario.cluster;
+    if (!scenario.checks_plans) return options;
+    options.make_policy = [this](const Config& config) {
+      return MakeCheckedPolicy(config, {[this] { return cluster.FindLeader(); },
+                                        [this](std::string text) { ReportViolation("{}", text); }});
+    };
+    return options;
+  }
+
   VirtualWorld world;
   Clock& clock = world.clock();
   Random random{world.random()()};
@@ -121,7 +132,7 @@ struct SimulationContext {
   std::map<StorageUnit, CancellationCounts> cancellations;
   std::map<NodeId, NodeAction> requested_resets;  // The restarts and power cuts in progress.
   std::string violation;
-  SimulatedCluster cluster{world, scenario.cluster};
+  SimulatedCluster cluster{world, MakeClusterOptions()};
 };
 
 }  // namespace spindown::fault_simulation

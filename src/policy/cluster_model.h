@@ -134,6 +134,7 @@ struct ClusterModel {
 
   Config config;
   PolicyKind kind;
+  bool uses_summaries = true;  // See ObservedVolume and MakeFullScanPolicy.
 
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
   VolumeMap<VolumeModel> volumes;

@@ -107,7 +107,7 @@ struct ObservedVolume {
   // No home is being copied, and the first home of each group serves it.
   bool has_regular_homes = false;
   uint64_t size = 0;
-  absl::InlinedVector<ServingDisk, 2> serving_disks;  // In the order of their first groups.
+  absl::InlinedVector<ServingDisk, 4> serving_disks;  // In the order of their first groups.
   absl::InlinedVector<DiskId, 4> stream_disks;
 
   // A summary of the rest of the observation.

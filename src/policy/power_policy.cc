@@ -94,7 +94,9 @@ bool IsManagerHeld(const ClusterModel& model, const VolumeModel& volume) {
 // The four policies share every planning pass. They differ in the rules that the passes apply.
 class PlanningPolicy final : public PowerPolicy {
  public:
-  explicit PlanningPolicy(const Config& config) : model_(config) {}
+  PlanningPolicy(const Config& config, bool uses_summaries) : model_(config) {
+    model_.uses_summaries = uses_summaries;
+  }
 
   const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override {
     return BuildPlan(cluster, cluster.cap);
@@ -248,7 +250,11 @@ bool ApplyMove(VolumeRecord& record, const HomeMove& move) {
 }
 
 std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config) {
-  return std::make_unique<PlanningPolicy>(config);
+  return std::make_unique<PlanningPolicy>(config, /*uses_summaries=*/true);
+}
+
+std::unique_ptr<PowerPolicy> MakeFullScanPolicy(const Config& config) {
+  return std::make_unique<PlanningPolicy>(config, /*uses_summaries=*/false);
 }
 
 }  // namespace spindown

@@ -25,6 +25,7 @@ struct DiskPlan {
   bool should_drain_log = false;
   bool is_drain_urgent = false;
   std::optional<EnergyCause> cause;  // Set if `directive` keeps the disk spinning.
+  bool operator==(const DiskPlan&) const = default;
 };
 
 struct NodePlan {
@@ -35,6 +36,7 @@ struct NodePlan {
   bool is_power_off_deferred = false;
   // Of the energy of its disks that do not spin. Not kStandby if it is powered only for this cause.
   EnergyCause cause = EnergyCause::kStandby;
+  bool operator==(const NodePlan&) const = default;
 };
 
 enum class VolumePowerState : uint8_t { kActive, kReduced, kSleeping };
@@ -108,5 +110,8 @@ class PowerPolicy {
 
 // Returns the policy named by config.policy.name.
 std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config);
+// Returns one that must make the same plans. It keeps no summary of a volume between two of them,
+// and no pass skips a volume.
+std::unique_ptr<PowerPolicy> MakeFullScanPolicy(const Config& config);
 
 }  // namespace spindown

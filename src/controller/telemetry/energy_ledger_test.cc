@@ -78,7 +78,16 @@ TEST_F(EnergyLedgerTest, WattsAreIntegratedWithoutACounterAndNotCountedTwice) {
   EXPECT_NEAR(BuildReport(0, 0).servers[1].joules - initial_joules, 1000 * watts, watts);
 }
 
-TEST_F(EnergyLedgerTest, RecreatedVolumeInheritsNoEnergy) {
+class MeteredDiskTest : public EnergyLedgerTest {
+ public:
+  Task<Result<BmcReading>> GetReading(std::string bmc_url) override {
+    Result<BmcReading> reading = co_await ControllerFixture::GetReading(bmc_url);
+    reading->disks[0].joules = 2.0 * ToSeconds(world.clock().GetTime().time_since_epoch());
+    co_return reading;
+  }
+};
+
+TEST_F(MeteredDiskTest, RecreatedVolumeInheritsNoEnergy) {
   const VolumeId deleted = CreateVolume();
   world.RunFor(1000s);
   const double deleted_joules = BuildReport(0, 0).volumes.at(deleted).energy.joules;
@@ -87,7 +96,7 @@ TEST_F(EnergyLedgerTest, RecreatedVolumeInheritsNoEnergy) {
   ReplaceLeader();
   world.RunFor(100s);
   const EnergyReport report = BuildReport(0, 0);
-  EXPECT_NEAR(deleted_joules, 1000 * 2 * 2.0, 100);  // Two disks in standby.
+  EXPECT_NEAR(deleted_joules, 1000 * 2 * 2.0, 100);  // Two disks of 2 W.
   EXPECT_NEAR(report.volumes.at(deleted).energy.joules, deleted_joules, 0.001);
   EXPECT_EQ(report.volumes.at(deleted).name, "share");
   EXPECT_TRUE(report.volumes.at(deleted).is_deleted);

@@ -1,0 +1,92 @@
+#include "fault_simulation/plan_checker.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/protobuf.h"
+
+namespace spindown::fault_simulation {
+namespace {
+
+auto EncodeObservation(const VolumeObservation& volume) {
+  const VolumeCommand command = volume.command.value_or(VolumeCommand());
+  return std::tuple(EncodeProtobuf(volume.record), EncodeProtobuf(volume.state),
+                    EncodeProtobuf(volume.report), volume.manager, volume.manager_hold_end,
+                    volume.command.has_value(), command.should_sleep, command.time);
+}
+
+// Returns what differs first, or an empty string.
+std::string FindDifference(const PowerPlan& plan, const PowerPlan& expected) {
+  if (!std::ranges::equal(plan.volumes, expected.volumes)) return "the volumes";
+  for (const auto& [id, node] : expected.nodes) {
+    if (plan.nodes.at(id) != node) return FormatNodeName(id);
+  }
+  if (plan.roles != expected.roles) return "the roles";
+  if (plan.shed_reserve != expected.shed_reserve) return "the shed reserve";
+  return plan.cap_obstacle == expected.cap_obstacle ? "" : "the obstacle of the cap";
+}
+
+class CheckedPolicy final : public PowerPolicy {
+ public:
+  CheckedPolicy(const Config& config, PlanCheckerOptions options)
+      : options_(std::move(options)),
+        policy_(MakePowerPolicy(config)),
+        reference_(MakeFullScanPolicy(config)) {}
+
+  const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override {
+    CheckObservation(cluster);
+    const PowerPlan& plan = policy_->UpdatePlan(cluster);
+    const std::string difference = FindDifference(plan, reference_->UpdatePlan(cluster));
+    if (!difference.empty()) {
+      options_.report_violation("the incremental plan differs from the full one in " + difference);
+    }
+    return plan;
+  }
+  PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
+    return policy_->PreviewCap(cluster, cap);
+  }
+  std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
+                                  const std::vector<DiskId>& lost_disks) override {
+    reference_->PlanMoves(cluster, lost_disks);
+    return policy_->PlanMoves(cluster, lost_disks);
+  }
+  std::string SaveHistory(VolumeId volume) const override { return policy_->SaveHistory(volume); }
+  void RestoreHistory(VolumeId volume, const std::string& history) override {
+    policy_->RestoreHistory(volume, history);
+    reference_->RestoreHistory(volume, history);
+  }
+  std::vector<CycleBudgetRecord> TakeChangedCycleBudgets() override {
+    return policy_->TakeChangedCycleBudgets();
+  }
+  void RestoreCycleBudget(const CycleBudgetRecord& record) override {
+    policy_->RestoreCycleBudget(record);
+    reference_->RestoreCycleBudget(record);
+  }
+  void RestoreRoles(const RolesRecord& roles) override {
+    policy_->RestoreRoles(roles);
+    reference_->RestoreRoles(roles);
+  }
+
+ private:
+  void CheckObservation(const ClusterObservation& copy) const {
+    // The caller can be a deposed leader, whose time differs.
+    const Leader* const leader = options_.find_leader();
+    if (leader == nullptr || leader->observation().time != copy.time) return;
+    const auto encode = [](const auto& entry) { return EncodeObservation(entry.second); };
+    if (!std::ranges::equal(copy.volumes, leader->observation().volumes, {}, encode, encode)) {
+      options_.report_violation("the policy's copy of the volumes lacks a change");
+    }
+  }
+
+  PlanCheckerOptions options_;
+  std::unique_ptr<PowerPolicy> policy_;
+  std::unique_ptr<PowerPolicy> reference_;
+};
+
+}  // namespace
+
+std::unique_ptr<PowerPolicy> MakeCheckedPolicy(const Config& config, PlanCheckerOptions options) {
+  return std::make_unique<CheckedPolicy>(config, std::move(options));
+}
+
+}  // namespace spindown::fault_simulation
