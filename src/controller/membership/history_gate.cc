@@ -166,7 +166,10 @@ void HistoryGate::SetMissingNodes(std::vector<NodeId> nodes) {
   }
   const std::string reason = FormatBlockedReason(missing_nodes_);
   auto& volumes = cluster_.observation().volumes;
-  for (auto& [id, volume] : volumes) volume.report.blocked_reason = reason;
+  for (auto& [id, volume] : volumes) {
+    volume.report.blocked_reason = reason;
+    cluster_.MarkVolumeChanged(id);
+  }
   if (!volumes.empty()) volumes.begin()->second.report.needed_nodes = missing_nodes_;
 }
 

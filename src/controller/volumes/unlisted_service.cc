@@ -313,6 +313,7 @@ Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
     }
     awaited_nodes.insert(node.id());
     volume->observation.report.blocked_reason = "an adopted home on " + FormatNodeName(node.id());
+    cluster_.MarkVolumeChanged(id);
     if (!node.is_running()) continue;
     const RelabelHomeRequest request{
         home.disk, home.key, {id, volume->record().nonce, home.new_id}, kAdoptedWatermark};
