@@ -113,6 +113,7 @@ struct ObservedVolume {
   // A summary of the rest of the observation.
   NodeId manager = 0;
   TimePoint manager_hold_end;
+  double backlog_fraction = 0;
   bool has_command = false;
   bool has_pending_bytes = false;
   // It serves, all its usable homes are verified, and it waits for no node and no disk.

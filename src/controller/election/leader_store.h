@@ -54,18 +54,28 @@ class LeaderStore {
   template <typename Record>
   Task<Result<std::vector<Stored<Record>>>> List(Revision min_revision = 0,
                                                  std::string name_prefix = "") {
-    auto entries = co_await Retry([&] { return metadata_.List(MakeKey<Record>(name_prefix)); });
+    auto entries = co_await Retry(
+        [&] { return metadata_.ListModified(MakeKey<Record>(name_prefix), min_revision); });
     if (!entries) co_return ForwardError(entries);
     std::vector<Stored<Record>> records;
     TimeSlicer slicer(runtime_.clock);
     for (KeyValue& entry : *entries) {
-      if (entry.revision < min_revision) continue;
       Result<Stored<Record>> stored = DecodeRecord<Record>(std::exchange(entry, {}));
       if (!stored) co_return ForwardError(stored);
       records.push_back(std::move(*stored));
       if (slicer.ShouldYield()) co_await slicer.Yield();
     }
     co_return records;
+  }
+
+  // Starts List in `scope`, so that several lists overlap.
+  template <typename Record>
+  Future<Result<std::vector<Stored<Record>>>> StartList(TaskScope& scope) {
+    const Promise<Result<std::vector<Stored<Record>>>> promise;
+    scope.Spawn([](LeaderStore& store, auto result) -> Task<> {
+      result.SetValue(co_await store.List<Record>());
+    }(*this, promise));
+    return promise.GetFuture();
   }
 
   // Reads the only record of its type into `record`, if it exists.
@@ -86,7 +96,7 @@ class LeaderStore {
 
  private:
   static constexpr Duration kRetryDelay = 200ms;
-  static constexpr uint64_t kMaxConcurrentRequestCount = 32;
+  static constexpr uint64_t kMaxConcurrentRequestCount = 128;
 
   struct GroupMember {
     Transaction transaction;

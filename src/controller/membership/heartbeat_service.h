@@ -48,7 +48,7 @@ class HeartbeatService {
   std::set<NodeId> registering_nodes_;
   std::set<VolumeId> refreshing_volumes_;
   // Leaves most of the LeaderStore's concurrency to failovers and power-offs when etcd is slow.
-  Semaphore layout_reads_{8};
+  Semaphore layout_reads_{48};
   WaitQueue reported_;
   TaskScope tasks_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <functional>
@@ -212,6 +213,8 @@ class ClusterState {
   void ApplyNodeRecord(Stored<NodeRecord> stored);
   // Loads the unknown nodes that `stored` names, and then applies it.
   Task<Result<>> AdoptVolumeState(Stored<VolumeState> stored);
+  // Requires the result of a list that has started from `listed_state_revision_` or earlier.
+  Task<Result<>> AdoptVolumeStates(Result<std::vector<Stored<VolumeState>>> states);
   void ApplyVolumeState(Stored<VolumeState> stored);
   // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
   void CountOccupancy(const VolumeEntry& volume, int sign);
@@ -225,6 +228,7 @@ class ClusterState {
   std::vector<NodeEntry*> nodes_by_id_;  // A status looks up the node of every home.
   FailureDomainMap domains_;
   std::map<VolumeId, VolumeEntry> volumes_;
+  absl::flat_hash_map<VolumeId, VolumeEntry*> volumes_by_id_;  // Never iterated.
   std::map<std::string, VolumeId, std::less<>> ids_by_name_;
   std::deque<std::pair<VolumeChange, VolumeIdSet>> subscriptions_;
   Revision listed_state_revision_ = 0;  // The cache has every VolumeState up to this revision.

@@ -86,7 +86,7 @@ Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
 bool HasSustainedWrites(const ClusterModel& model, const VolumeModel& volume) {
   if (model.cap) return false;
   const ManagerConfig& bounds = model.config.manager;
-  const double fraction = volume.observation->report.backlog_fraction;
+  const double fraction = volume.backlog_fraction;
   const double fraction_per_second =
       std::max(volume.write_rate.per_second() / bounds.max_map_entry_count,
                volume.written_byte_rate.per_second() / bounds.max_offloaded_size);
