@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <chrono>
 #include <memory>
 
 #include "base/files.h"
@@ -15,6 +17,8 @@
 namespace spindown::backup {
 namespace {
 
+constexpr std::chrono::days kVerificationInterval{30};
+
 std::filesystem::path GetChecksumPath(const std::filesystem::path& path) {
   const std::filesystem::path directory = path.parent_path();
   return directory.parent_path() / ".checksums" / directory.filename() / path.stem();
@@ -24,6 +28,7 @@ std::filesystem::path GetChecksumPath(const std::filesystem::path& path) {
 Result<std::string> HashFile(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_valid()) return MakeFileError("open", path);
+  posix_fadvise(file.value(), 0, 0, POSIX_FADV_DONTNEED);  // The page cache would hide decay.
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
                                                                        XXH3_freeState);
   XXH3_64bits_reset(state.get());
@@ -41,6 +46,13 @@ Result<std::string> FormatAttributes(const std::filesystem::path& path) {
   if (stat(path.c_str(), &status) != 0) return MakeFileError("examine", path);
   return fmt::format("{} {}.{:09}\n", status.st_size, status.st_mtim.tv_sec,
                      status.st_mtim.tv_nsec);
+}
+
+// Only the owner rewrites a checksum file, because the new file is private to its writer.
+void RecordVerification(const std::filesystem::path& path, const std::string& contents) {
+  struct stat status{};
+  if (stat(GetChecksumPath(path).c_str(), &status) != 0 || status.st_uid != geteuid()) return;
+  std::ignore = WritePrivateFile(GetChecksumPath(path), contents);
 }
 
 }  // namespace
@@ -66,25 +78,35 @@ Result<> SaveChecksum(const std::filesystem::path& partial_path,
   return WritePrivateFile(GetChecksumPath(path), hash + attributes);
 }
 
+bool HasChecksum(const std::filesystem::path& path) {
+  return ReadFile(GetChecksumPath(path)).has_value();
+}
+
 Result<> VerifyFile(const std::filesystem::path& path) {
   const Result<std::string> saved = ReadFile(GetChecksumPath(path));
   if (HasError(saved, ErrorCode::kNotFound)) return CheckQcow2Bounds(path);
   SPINDOWN_RETURN_IF_ERROR(saved);
-  SPINDOWN_ASSIGN_OR_RETURN(const std::string hash, HashFile(path));
-  if (saved->starts_with(hash)) return {};
+  SPINDOWN_ASSIGN_OR_RETURN(const std::string attributes, FormatAttributes(path));
+  const std::string saved_hash = saved->substr(0, saved->find('\n') + 1);
+  const Result<std::string> hash = HashFile(path);
+  const bool is_intact = hash == saved_hash;
+  RecordVerification(path, saved_hash + (is_intact ? attributes : ""));
+  if (is_intact) return {};
+  SPINDOWN_RETURN_IF_ERROR(hash);
   SPINDOWN_RETURN_IF_ERROR(CheckQcow2Bounds(path));
   return MakeError(ErrorCode::kCorrupt, "{} is damaged: its checksum differs from that in {}",
                    path.string(), GetChecksumPath(path).string());
 }
 
-Result<> VerifyFileIfModified(const std::filesystem::path& path) {
+Result<> VerifyFileIfDue(const std::filesystem::path& path) {
   SPINDOWN_ASSIGN_OR_RETURN(const std::string attributes, FormatAttributes(path));
-  const Result<std::string> saved = ReadFile(GetChecksumPath(path));
-  if (!saved) return VerifyFile(path);
-  const std::string updated = saved->substr(0, saved->find('\n') + 1) + attributes;
-  if (updated == *saved) return {};
-  SPINDOWN_RETURN_IF_ERROR(VerifyFile(path));
-  return WritePrivateFile(GetChecksumPath(path), updated);
+  std::error_code error;
+  const auto age = std::chrono::file_clock::now() -
+                   std::filesystem::last_write_time(GetChecksumPath(path), error);
+  const bool is_verified =
+      !error && std::chrono::abs(age) < kVerificationInterval &&
+      ReadFile(GetChecksumPath(path)).value_or("").ends_with('\n' + attributes);
+  return is_verified ? Result<>() : VerifyFile(path);
 }
 
 }  // namespace spindown::backup

@@ -18,11 +18,14 @@ Result<std::vector<Qcow2File>> ListChain(const std::filesystem::path& path);
 // Saves the checksum of the file at `partial_path`, which will be renamed to `path`.
 Result<> SaveChecksum(const std::filesystem::path& partial_path, const std::filesystem::path& path);
 
-// Fails with kCorrupt if the file differs from its checksum, or has none and is truncated.
+bool HasChecksum(const std::filesystem::path& path);
+
+// Fails with kCorrupt if the file differs from its checksum, or has none and is truncated. Records
+// the outcome for VerifyFileIfDue, if this user owns the checksum and may write it.
 Result<> VerifyFile(const std::filesystem::path& path);
 
-// Like VerifyFile, but reads no data while the size and the modification time are those of the last
-// verification.
-Result<> VerifyFileIfModified(const std::filesystem::path& path);
+// Like VerifyFile, but reads no data if a verification of the last 30 days has passed, and the size
+// and the modification time are unchanged since.
+Result<> VerifyFileIfDue(const std::filesystem::path& path);
 
 }  // namespace spindown::backup

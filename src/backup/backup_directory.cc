@@ -32,6 +32,22 @@ Result<std::vector<BackupFile>> ListBackupFiles(const std::filesystem::path& vol
   return files;
 }
 
+Result<std::vector<std::filesystem::path>> FindBackupPaths(const std::filesystem::path& directory,
+                                                           const std::string& volume_name,
+                                                           std::optional<uint32_t> number) {
+  const auto volume_directory = std::filesystem::absolute(directory / volume_name);
+  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<BackupFile> files, ListBackupFiles(volume_directory));
+  std::vector<std::filesystem::path> paths;
+  for (const BackupFile& file : files) {
+    if (file.number == number.value_or(file.number)) {
+      paths.push_back(volume_directory / file.FormatName());
+    }
+  }
+  if (!paths.empty()) return paths;
+  return MakeError(ErrorCode::kNotFound, "{} has no complete backup{}", volume_directory.string(),
+                   number ? fmt::format(" with --number {}", *number) : "");
+}
+
 Result<LockedDirectory> LockDirectory(const std::filesystem::path& directory) {
   SPINDOWN_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

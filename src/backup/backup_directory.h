@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,12 @@ struct BackupFile {
 
 // Returns the complete backups in `volume_directory`, oldest first. It need not exist.
 Result<std::vector<BackupFile>> ListBackupFiles(const std::filesystem::path& volume_directory);
+
+// Returns the paths of the complete backups of `volume_name`, oldest first, or only those with
+// `number`. Fails with kNotFound if there is none.
+Result<std::vector<std::filesystem::path>> FindBackupPaths(const std::filesystem::path& directory,
+                                                           const std::string& volume_name,
+                                                           std::optional<uint32_t> number);
 
 struct LockedDirectory {
   FileDescriptor lock;

@@ -16,18 +16,6 @@
 namespace spindown::backup {
 namespace {
 
-Result<std::filesystem::path> FindBackupPath(const RestoreOptions& options) {
-  const auto directory =
-      std::filesystem::absolute(std::filesystem::path(options.directory) / options.volume_name);
-  SPINDOWN_ASSIGN_OR_RETURN(std::vector<BackupFile> files, ListBackupFiles(directory));
-  std::erase_if(files, [&](const BackupFile& file) {
-    return file.number != options.number.value_or(file.number);
-  });
-  if (!files.empty()) return directory / files.back().FormatName();
-  return MakeError(ErrorCode::kNotFound, "{} has no complete backup{}", directory.string(),
-                   options.number ? fmt::format(" with --number {}", *options.number) : "");
-}
-
 class Restore {
  public:
   Restore(ApiClient& api, const RestoreOptions& options, const ApiJson& volume)
@@ -135,7 +123,9 @@ class Restore {
 }  // namespace
 
 Result<ApiJson> RestoreBackup(ApiClient& api, const RestoreOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const std::filesystem::path path, FindBackupPath(options));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const auto paths, FindBackupPaths(options.directory, options.volume_name, options.number));
+  const std::filesystem::path& path = paths.back();
   SPINDOWN_ASSIGN_OR_RETURN(const std::vector<Qcow2File> chain, ListChain(path));
   const std::string name = options.new_name.value_or(options.volume_name);
   // The verification can take hours.

@@ -53,7 +53,7 @@ bool VolumeBackup::HasIntactChain(const BackupFile& file, size_t max_length) con
     SPINDOWN_ASSIGN_OR_RETURN(const auto chain, ListChain(directory_ / file.FormatName()));
     if (chain.size() > max_length) return false;
     for (const Qcow2File& member : chain) {
-      SPINDOWN_RETURN_IF_ERROR(VerifyFileIfModified(member.path));
+      SPINDOWN_RETURN_IF_ERROR(VerifyFileIfDue(member.path));
     }
     return true;
   };

@@ -1,5 +1,8 @@
+#include <algorithm>
+
 #include "backup/backup.h"
 #include "backup/restore.h"
+#include "backup/verification.h"
 #include "base/result_macros.h"
 #include "cli/client_commands.h"
 #include "cli/client_options.h"
@@ -14,6 +17,10 @@ struct CreateOptions : ClientOptions {
 
 struct RestoreOptions : ClientOptions {
   backup::RestoreOptions restore;
+};
+
+struct VerifyOptions : ClientOptions {
+  backup::VerificationOptions verification;
 };
 
 Result<> CreateBackup(const CreateOptions& options) {
@@ -35,6 +42,31 @@ Result<> RestoreBackup(const RestoreOptions& options) {
   options.Print(
       result, [](const ApiJson& volume) { fmt::print("{}\n", FormatValue(volume.at("nbd_uri"))); });
   return {};
+}
+
+Result<> VerifyBackups(const VerifyOptions& options) {
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson result, backup::VerifyBackups(options.verification));
+  const ApiJson& backups = result.at("backups");
+  options.Print(result, [&](const ApiJson&) {
+    fmt::print("{}",
+               FormatTable(backups, {{"STATE", "state"}, {"FILE", "file"}, {"CAUSE", "cause"}}));
+  });
+  const auto failure_count = std::ranges::count_if(
+      backups, [](const ApiJson& backup) { return backup.at("state") != "intact"; });
+  if (failure_count == 0) return {};
+  return MakeError(ErrorCode::kCorrupt,
+                   "{} of {} backups are damaged or unverified; `backup create --full` starts a "
+                   "new chain",
+                   failure_count, backups.size());
+}
+
+void AddSourceOptions(Command command, std::string& volume_name, std::string& directory) {
+  command.AddOption("VOLUME", volume_name, "The volume that was backed up.")
+      .RequirePathSegment()
+      .Require();
+  command.AddOption("--from", directory, "The directory of `backup create`.")
+      .SetValueName("DIRECTORY")
+      .Require();
 }
 
 void AddCertificateOption(Command command, std::string& directory) {
@@ -63,12 +95,7 @@ void AddBackupCommand(Command root) {
 
   auto [restore, options] = AddClientCommand(
       group, "restore", RestoreBackup, "Create a volume from a backup, and print its NBD URI.");
-  restore.AddOption("VOLUME", options.restore.volume_name, "The volume that was backed up.")
-      .RequirePathSegment()
-      .Require();
-  restore.AddOption("--from", options.restore.directory, "The directory of `backup create`.")
-      .SetValueName("DIRECTORY")
-      .Require();
+  AddSourceOptions(restore, options.restore.volume_name, options.restore.directory);
   restore.AddOption("--name", options.restore.new_name, "Of the new volume. Default: VOLUME.")
       .SetValueName("NAME");
   restore.AddOption("--number", options.restore.number,
@@ -78,6 +105,13 @@ void AddBackupCommand(Command root) {
                  "The TLS client that writes the new volume, and keeps its grant.")
       .SetValueName("CLIENT");
   AddCertificateOption(restore, options.restore.certificate_directory);
+
+  auto [verify, check] = AddClientCommand(
+      group, "verify", VerifyBackups,
+      "Read the backups of a volume, and compare them with their checksums. Needs no cluster.");
+  AddSourceOptions(verify, check.verification.volume_name, check.verification.directory);
+  verify.AddOption("--number", check.verification.number,
+                   "Only the backup with this number, and its backing files. Default: all.");
 }
 
 }  // namespace spindown

@@ -6,13 +6,14 @@ import random
 import select
 import shutil
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import KIB, MIB
-from harness.commands import BINARY, run_program
+from harness.commands import BINARY, run_program, run_spindown
 from harness.deployment import HOSTS
 from harness.exports import read_export, write_bytes
 from harness.faults import pause_processes, replace_sectors
@@ -85,6 +86,51 @@ def test_damaged_file_is_neither_restored_nor_extended(
     assert f"{base_path} is " in cluster.run(*restore, exit_code=1).stderr
     create_backup(cluster, name, tmp_path)
     assert restore_backup(cluster, name, tmp_path) == contents
+
+
+def flip_last_byte_silently(path):
+    """Change the file as a decaying medium would: without a new size or modification time."""
+    status = path.stat()
+    contents = bytearray(path.read_bytes())
+    contents[-1] ^= 1
+    path.write_bytes(contents)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def list_backup_states(name, directory, *arguments, exit_code=0):
+    command = ("backup", "verify", name, "--from", directory, "--json", *arguments)
+    output = run_spindown(*command, exit_code=exit_code).stdout
+    return [backup["state"] for backup in json.loads(output)["backups"]]
+
+
+def test_verification_finds_decay_and_ends_the_chain(cluster, tmp_path):
+    contents = create_random_volume(cluster, "decayed")
+    paths = [create_backup(cluster, "decayed", tmp_path) for _ in range(3)]
+    assert list_backup_states("decayed", tmp_path) == ["intact"] * 3
+
+    flip_last_byte_silently(paths[1])
+    assert list_backup_states("decayed", tmp_path, exit_code=1) == ["intact", "damaged", "damaged"]
+    assert list_backup_states("decayed", tmp_path, "--number=1") == ["intact"]
+    create_backup(cluster, "decayed", tmp_path)
+    assert restore_backup(cluster, "decayed", tmp_path) == contents
+
+    paths[0].unlink()
+    shutil.rmtree(tmp_path / ".checksums")
+    states = list_backup_states("decayed", tmp_path, exit_code=1)
+    assert states == ["damaged", "damaged", "unverified"]
+    missing = run_spindown("backup", "verify", "other", "--from", tmp_path, exit_code=1)
+    assert "has no complete backup" in missing.stderr
+
+
+def test_backup_rereads_a_file_after_30_days(cluster, tmp_path):
+    contents = create_random_volume(cluster, "aged")
+    path = create_backup(cluster, "aged", tmp_path)
+    flip_last_byte_silently(path)
+    verification_time = time.time() - 31 * 86400
+    os.utime(tmp_path / ".checksums" / "aged" / path.stem, (verification_time, verification_time))
+
+    create_backup(cluster, "aged", tmp_path)
+    assert restore_backup(cluster, "aged", tmp_path) == contents
 
 
 def test_copied_directory_continues_its_chain(cluster, tmp_path):
