@@ -559,6 +559,8 @@ paths:
       - $ref: "#/components/parameters/Name"
     post:
       operationId: declareNodeDestroyed
+      parameters:
+        - {$ref: "#/components/parameters/AllowSingleCopy"}
       summary: Give up the copies on a node, and remove it.
       x-role: administrator
       responses:
@@ -718,6 +720,8 @@ paths:
       - $ref: "#/components/parameters/Index"
     post:
       operationId: declareDiskDestroyed
+      parameters:
+        - {$ref: "#/components/parameters/AllowSingleCopy"}
       summary: Give up the copies on a disk.
       x-role: administrator
       responses:
@@ -829,6 +833,25 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/ShutdownOutcome"}}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: renewEmergency
+      parameters:
+        - {$ref: "#/components/parameters/PowerSource"}
+        - {$ref: "#/components/parameters/PowerHost"}
+        - {$ref: "#/components/parameters/PowerBootId"}
+        - {$ref: "#/components/parameters/PowerTime"}
+      summary: Renew the request with the same query. Fails with 409 once it has ended.
+      x-role: power
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/EmergencyRenewal"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: endEmergency
       parameters:
@@ -871,6 +894,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    AllowSingleCopy:
+      name: allow_single_copy
+      in: query
+      description: Proceed although the repair does not fit, so that some runs keep one home.
+      schema: {type: boolean, default: false}
     PowerSource:
       name: source
       in: query
@@ -1388,11 +1416,12 @@ components:
     VolumeLoss:
       type: object
       additionalProperties: false
-      required: [name, remaining_copies, working_copies]
+      required: [name, remaining_copies, working_copies, single_copy_bytes]
       properties:
         name: {type: string}
         remaining_copies: {type: integer, description: The fewest of any affected data. 0 means lost.}
         working_copies: {type: integer, description: Omits failed nodes and disks.}
+        single_copy_bytes: {type: integer, description: Of the runs whose repair does not fit.}
     DiskMeter:
       type: object
       additionalProperties: false
@@ -1494,6 +1523,13 @@ components:
       required: [deadline_seconds]
       properties:
         deadline_seconds: {type: number, exclusiveMinimum: 0}
+    EmergencyRenewal:
+      type: object
+      additionalProperties: false
+      required: [deadline_seconds, age_seconds]
+      properties:
+        deadline_seconds: {type: number, exclusiveMinimum: 0, description: That of the request.}
+        age_seconds: {type: number, exclusiveMinimum: 0, description: The time since the request.}
     ShutdownOutcome:
       type: object
       additionalProperties: false

@@ -11,4 +11,5 @@
 | A shed takes over two minutes | A host that hangs in its shutdown under a hard cap now gets `ForceOff` after 90 s instead of 170 s (`FaultyBmcTest.HardCapForcesAHungHostOffWithinTwoMinutes`) | A BMC may execute a command 150 s late, `node.shutdown_seconds` may be longer, and a deep shed must first move log records. Powering off before that would break the promise about needed copies |
 | After its power returns, a server that was dead at a shed boots above the lower limit, until another has powered off (`FaultyBmcTest.PowerOnAfterAReturnOfPowerStaysWithinTheShed`) | The lower limit [applies to every other boot](bug-exchange-exceeds-outage-shed.md) | Only a power-on shows that the server has power. Making room first would stop a working server for each attempt |
 | An emergency misses a return of power in the first 260 s of a term, and lasts until `power restore` or its hold time (`FaultyBmcTest.ReturnOfPowerSoonAfterALeaderChangeEndsAnEmergency`) | [`completed_boots`](bug-emergency-misses-power-return.md) covers the nodes that had sent a heartbeat to the leader that began the emergency | For another node, the previous leader may have commanded the boot. Counting it would boot the cluster on battery |
-| An emergency begins without etcd, and every controller that knows it exits, pauses or is cut off before etcd returns. The next leader boots servers (`EmergencyHandoverTest.LeaderWithoutACopyBootsNoServer`) | A standby [sends its copy](bug-restarted-leader-loses-emergency.md) to any later leader | A controller has no storage of its own, and the new leader cannot tell this case from a power cut |
+
+An emergency that every controller forgets is now declared again by [its renewal](emergency-lease.md).

@@ -26,7 +26,7 @@ matters if the flags cover two racks.
 
 **Test.** `StateReplicationTest.RecoveryThatHasReloggedARecordWaitsForASecondJournal`.
 
-## A rollback is unnoticed while its participants are absent: fixed, except for one absent rack
+## A rollback is unnoticed while its participants are absent: fixed
 
 The documents limited this to a rollback of 2 s. That was wrong: if most nodes crash and the others continue, the
 crashed majority confirmed a rollback of any length.
@@ -43,14 +43,25 @@ nodes, as documented; it had only said that the volume waits for a manager.
 **Cost.** Two servers in different racks that fail to boot after a power cut block every volume, until an operator
 starts or removes them, or sets the override.
 
-**Test.** `test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback`, `MetadataRollbackTest.SettingLetsAMajorityServe`
+**Test.** `test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback`, `MetadataRollbackTest.SettingLetsAMajorityServeOnce`
 and `MetadataRollbackTest.MajorityDoesNotServeARollbackThatOnlyTheAbsentNodesKnow`.
 
-**Open.** Take a power cut that destroys rack A, after which the cluster must serve. Take also a power cut after which
+**One absent rack.** Take a power cut that destroys rack A. Take also a power cut after which
 only A starts and takes writes; etcd is then rolled back to the cut, and everything but A starts. Every running machine
-has the same state in both cases, so no rule serves in the first and waits in the second. The same holds for
-servers that were off or had failed in the rolled-back store, if all nodes that ran then have crashed.
-`test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback` is expected to fail.
+has the same state in both cases, so no rule serves in the first and waits in the second. The first case does not have to
+serve by itself, though: only an operator declares a machine destroyed. A cold start therefore waits while every witness of a labelled
+rack is missing, until one starts, they are removed, or the override is set. If the rack had a single witness, any of its nodes
+suffices, so that one dead server of a mostly unpowered rack blocks nothing.
+
+The override used to stay set, and waived the rule for every later cold start. The leader now stores `false` before it opens
+the gate. Resetting it afterwards was rejected: a failover in between confirms the history by a heartbeat, and would never reset it.
+
+**Test.** `test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback`, `MetadataRollbackTest.ColdStartWithout*`,
+`OneAbsentWitnessIsNoAbsentRack` and `SettingLetsAMajorityServeOnce`. They replace `ColdStartWithoutOneOfTwoRacksServesAfterOneSpinUp`,
+which expected the earlier rule.
+
+**Remainder.** Servers that were off or had failed in the rolled-back store can have served alone, after all nodes that ran then had
+crashed. Closing that means waiting for every node at each cold start. It needs damage to etcd in two racks, which exceeds the fault model.
 
 ## One etcd member, or all in one rack: one member is refused
 

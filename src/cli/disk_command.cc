@@ -16,6 +16,7 @@ struct ReplaceOptions : ClientOptions {
   uint32_t disk_index = 0;
   bool is_done = false;
   bool is_destroyed = false;
+  bool allows_single_copy = false;
 };
 
 struct FormatOptions {
@@ -48,6 +49,9 @@ Result<> ListDisks(const ClientOptions& options) {
 }
 
 Result<> ReplaceDisk(const ReplaceOptions& options) {
+  if (options.allows_single_copy && !options.is_destroyed) {
+    return MakeError(ErrorCode::kInvalidArgument, "--allow-single-copy requires --destroyed");
+  }
   if (options.is_done && options.is_destroyed) {
     return MakeError(ErrorCode::kInvalidArgument, "--done excludes --destroyed");
   }
@@ -61,7 +65,8 @@ Result<> ReplaceDisk(const ReplaceOptions& options) {
   ApiJson response = ApiJson::object();
   if (options.is_destroyed) {
     SPINDOWN_ASSIGN_OR_RETURN(
-        response, options.Call(MakeDiskDestructionRequest(options.node_name, options.disk_index)));
+        response, options.Call(MakeDiskDestructionRequest(options.node_name, options.disk_index,
+                                                          options.allows_single_copy)));
   } else {
     SPINDOWN_RETURN_IF_ERROR(RunInSession(options, [&](ApiSession& session) {
       return RunDiskDrain(session, options.node_name, options.disk_index);
@@ -108,10 +113,10 @@ void AddDiskCommand(Command root) {
   command.AddOption("DISK", options.disk_index, "Index of the disk in `disk list`.").Require();
   command.AddFlag("--done", options.is_done,
                   "Return the exchanged disk to service, or cancel its replacement.");
-  command.AddFlag(
-      "--destroyed", options.is_destroyed,
-      "The disk never returns: give up its copies instead of moving them, and list the "
-      "volumes that lose one. Without space for a repair, new writes lack that copy too.");
+  command.AddFlag("--destroyed", options.is_destroyed,
+                  "The disk never returns: give up its copies instead of moving them, and list the "
+                  "volumes that lose one.");
+  command.AddFlag("--allow-single-copy", options.allows_single_copy, kAllowSingleCopyHelp);
 }
 
 }  // namespace spindown

@@ -1,5 +1,7 @@
 #include "cli/loss_output.h"
 
+#include "base/text.h"
+
 namespace spindown {
 
 void PrintLosses(const ApiJson& response) {
@@ -14,6 +16,10 @@ void PrintLosses(const ApiJson& response) {
           name);
     } else {
       fmt::print("Volume {} has lost a copy; working copies left: {}.\n", name, working_count);
+    }
+    if (const uint64_t size = volume.at("single_copy_bytes"); size > 0) {
+      fmt::print("{} of volume {} keep a single copy until space is free.\n", FormatSize(size),
+                 name);
     }
   }
 }

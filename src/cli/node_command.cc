@@ -23,6 +23,7 @@ struct NodeCommandOptions : ClientOptions {
   std::string name;
   bool should_return_immediately = false;
   bool is_destroyed = false;
+  bool allows_single_copy = false;
 };
 
 struct RollingRestartOptions : ClientOptions {
@@ -71,9 +72,13 @@ Result<> UndrainNode(const NodeCommandOptions& options) {
 }
 
 Result<> RemoveNode(const NodeCommandOptions& options) {
+  if (options.allows_single_copy && !options.is_destroyed) {
+    return MakeError(ErrorCode::kInvalidArgument, "--allow-single-copy requires --destroyed");
+  }
   ApiJson response = ApiJson::object();
   if (options.is_destroyed) {
-    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call(MakeNodeDestructionRequest(options.name)));
+    SPINDOWN_ASSIGN_OR_RETURN(response, options.Call(MakeNodeDestructionRequest(
+                                            options.name, options.allows_single_copy)));
   } else {
     SPINDOWN_RETURN_IF_ERROR(RunInSession(
         options, [&](ApiSession& session) { return RunNodeRemoval(session, options.name); }));
@@ -164,10 +169,11 @@ void AddNodeCommand(Command root) {
       "Cancel a drain, a removal or a pending restart, so that the node holds data again.");
   auto remove =
       AddNamedCommand(group, "remove", RemoveNode, "Drain a node, and then remove it permanently.");
-  remove.command.AddFlag(
-      "--destroyed", remove.options.is_destroyed,
-      "The node never returns: give up its copies instead of draining it, and "
-      "list the volumes that lose one. Without space for a repair, new writes lack that copy too.");
+  remove.command.AddFlag("--destroyed", remove.options.is_destroyed,
+                         "The node never returns: give up its copies instead of draining it, and "
+                         "list the volumes that lose one.");
+  remove.command.AddFlag("--allow-single-copy", remove.options.allows_single_copy,
+                         kAllowSingleCopyHelp);
   AddNamedCommand(group, "restart", RestartNode, "Power-cycle a node and wait until it rejoins.");
   auto rolling = AddClientCommand(group, "rolling-restart", RunRollingRestart,
                                   "Restart each powered node, once it holds no needed copy.");

@@ -1,3 +1,5 @@
+#include <cstdio>
+
 #include "base/config/policy_config.h"
 #include "base/result_macros.h"
 #include "base/text.h"
@@ -8,6 +10,7 @@
 #include "cli/status_output.h"
 #include "cli/table.h"
 #include "deployment/power_commands.h"
+#include "runtime/posix/detached_call.h"
 
 namespace spindown {
 namespace {
@@ -23,6 +26,7 @@ struct RestoreOptions : PowerRequestOptions {
 
 struct EmergencyOptions : PowerRequestOptions {
   double deadline_seconds = 0;
+  std::string renewal_mode = "background";
 };
 
 struct ReportOptions : ClientOptions {
@@ -100,11 +104,21 @@ void PrintEmergencyOutcome(const ApiJson& outcome) {
 }
 
 Result<> DeclareEmergency(const EmergencyOptions& options) {
+  const PowerOrigin origin = options.MakeOrigin();
+  const TimePoint start_time = std::chrono::steady_clock::now();
   const auto declare = [&](ApiSession& session) {
-    return RunPowerEmergency(session, options.MakeOrigin(), options.deadline_seconds);
+    return RunPowerEmergency(session, origin, options.deadline_seconds);
+  };
+  const auto renew = [&] {
+    return RunInSession(options, [&](ApiSession& session) {
+      return RunEmergencyRenewals(session, origin, options.deadline_seconds, start_time);
+    });
   };
   SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome, RunInSession<ApiJson>(options, declare));
   options.Print(outcome, PrintEmergencyOutcome);
+  std::fflush(stdout);
+  if (options.renewal_mode == "foreground") SPINDOWN_RETURN_IF_ERROR(renew());
+  if (options.renewal_mode == "background") SPINDOWN_RETURN_IF_ERROR(RunDetached(renew));
   if (outcome.at("is_complete") == true) return {};
   return MakeError(ErrorCode::kTimeout, "the shutdown is incomplete: {}",
                    FormatValue(outcome.at("obstacle")));
@@ -207,6 +221,12 @@ void AddPowerCommand(Command root) {
       .AddOption("--deadline", emergency.options.deadline_seconds, "Time until power is lost.")
       .SetValueName("SECONDS")
       .Require();
+  emergency.command
+      .AddOption("--renewal", emergency.options.renewal_mode,
+                 "After the shutdown, renew the emergency until it ends: in a detached process, in "
+                 "this one, or not at all, so that it expires after the hold time.")
+      .SetValueName("MODE")
+      .RequireChoice({"background", "foreground", "none"});
 
   auto report = AddClientCommand(group, "report", ReportEnergy,
                                  "Show energy and the estimated saving by server and by volume.");

@@ -129,7 +129,8 @@ class Leader {
   Future<Result<>> CancelEvacuation(StorageUnit unit);
   // Gives up the copies on `unit`, and removes it if it is a node. Fails with kConflict if `unit`
   // still works and holds the last working copy of some data.
-  Future<Result<std::vector<VolumeLoss>>> DeclareDestroyed(StorageUnit unit);
+  Future<Result<std::vector<VolumeLoss>>> DeclareDestroyed(StorageUnit unit,
+                                                           bool allows_single_copy = false);
 
   // Completes when the cap is met or cannot be approached further. The cap stays in both cases.
   Future<Result<CapOutcome>> SetCap(CapRequest request);
@@ -138,6 +139,8 @@ class Leader {
   // Completes when every server is off, or at `deadline` (unscaled, from now). It is the only
   // operation that does not need the metadata store.
   Future<Result<ShutdownOutcome>> StartEmergency(Duration deadline, PowerOrigin origin = {});
+  // See ShutdownService::RenewEmergency.
+  Result<> RenewEmergency(Duration deadline, Duration age, const PowerOrigin& origin);
   // Stops writes and seals every stream. Writes resume after a minute or in the next term.
   Future<Result<ShutdownOutcome>> Quiesce();
   Future<Result<>> SetPolicy(std::string name);
@@ -212,7 +215,7 @@ class Leader {
   PowerLimits limits_;
   LeaderView view_{environment_, cluster_, planner_, limits_};
   NodeProber prober_{environment_.network(), store_.term()};
-  HistoryGate history_{environment_, store_, cluster_, planner_, limits_};
+  HistoryGate history_{environment_, store_, cluster_, planner_, limits_, settings_};
   DirectivePublisher publisher_{environment_, store_,   cluster_, planner_,
                                 limits_,      history_, prober_};
   HeartbeatService heartbeats_{environment_, events_, cluster_, planner_, prober_, publisher_};

@@ -73,6 +73,7 @@ struct VolumeLoss {
   std::string volume_name;
   uint32_t remaining_copy_count = 0;  // 0: data is lost.
   uint32_t working_copy_count = 0;    // Omits the copies on failed nodes and disks.
+  uint64_t single_copy_bytes = 0;     // Of the runs that keep one home, for lack of repair space.
 };
 
 // Sets either `shed_percent` or at least one limit of `cap`.

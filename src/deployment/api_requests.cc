@@ -130,12 +130,15 @@ ApiRequest MakePowerCutRequest(const std::string& node_name) {
   return {"POST", GetNodeTarget(node_name) + "/power-cut"};
 }
 
-ApiRequest MakeNodeDestructionRequest(const std::string& node_name) {
-  return {"POST", GetNodeTarget(node_name) + "/destroyed"};
+ApiRequest MakeNodeDestructionRequest(const std::string& node_name, bool allows_single_copy) {
+  return {"POST", fmt::format("{}/destroyed?allow_single_copy={}", GetNodeTarget(node_name),
+                              allows_single_copy)};
 }
 
-ApiRequest MakeDiskDestructionRequest(const std::string& node_name, uint32_t disk_index) {
-  return {"POST", GetDiskTarget(node_name, disk_index) + "/destroyed"};
+ApiRequest MakeDiskDestructionRequest(const std::string& node_name, uint32_t disk_index,
+                                      bool allows_single_copy) {
+  return {"POST", fmt::format("{}/destroyed?allow_single_copy={}",
+                              GetDiskTarget(node_name, disk_index), allows_single_copy)};
 }
 
 ApiRequest MakeReplacementEndRequest(const std::string& node_name, uint32_t disk_index) {

@@ -47,8 +47,9 @@ ApiRequest MakeDrainRequest(const std::string& node_name);
 ApiRequest MakeUndrainRequest(const std::string& node_name);
 ApiRequest MakeRestartRequest(const std::string& node_name);
 ApiRequest MakePowerCutRequest(const std::string& node_name);
-ApiRequest MakeNodeDestructionRequest(const std::string& node_name);
-ApiRequest MakeDiskDestructionRequest(const std::string& node_name, uint32_t disk_index);
+ApiRequest MakeNodeDestructionRequest(const std::string& node_name, bool allows_single_copy);
+ApiRequest MakeDiskDestructionRequest(const std::string& node_name, uint32_t disk_index,
+                                      bool allows_single_copy);
 ApiRequest MakeReplacementEndRequest(const std::string& node_name, uint32_t disk_index);
 
 ApiRequest MakeAdoptionRequest(const std::string& unlisted_id, const std::string& volume_name,

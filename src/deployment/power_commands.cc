@@ -87,4 +87,19 @@ Task<Result<ApiJson>> RunPowerEmergency(ApiSession& session, PowerOrigin origin,
   co_return co_await CallUntilDelivered(session, timeout, make_request);
 }
 
+Task<Result<>> RunEmergencyRenewals(ApiSession& session, PowerOrigin origin,
+                                    double deadline_seconds, TimePoint start_time) {
+  const auto make_request = [&](Duration /*elapsed*/) {
+    return ApiRequest{"PUT",
+                      "/v1/power/emergency" + FormatOriginQuery(origin),
+                      {{"deadline_seconds", deadline_seconds},
+                       {"age_seconds", ToSeconds(session.GetTime() - start_time)}}};
+  };
+  for (;; co_await session.SleepFor(kEmergencyRenewalInterval)) {
+    const auto response = co_await CallUntilDelivered(session, kScriptRetryTimeout, make_request);
+    if (HasError(response, ErrorCode::kConflict)) co_return {};
+    if (!response) co_return ForwardError(response);
+  }
+}
+
 }  // namespace spindown

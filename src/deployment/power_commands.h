@@ -35,5 +35,9 @@ Task<Result<ApiJson>> RunPowerRestore(ApiSession& session, PowerOrigin origin,
                                       PowerRestoreArguments arguments);
 Task<Result<ApiJson>> RunPowerEmergency(ApiSession& session, PowerOrigin origin,
                                         double deadline_seconds);
+// Renews the emergency that RunPowerEmergency began at `start_time`, until it has ended. Fails
+// after 10 minutes without a leader.
+Task<Result<>> RunEmergencyRenewals(ApiSession& session, PowerOrigin origin,
+                                    double deadline_seconds, TimePoint start_time);
 
 }  // namespace spindown

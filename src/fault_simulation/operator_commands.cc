@@ -249,6 +249,10 @@ Task<> DeclareAwaitedMembersLost(SimulationContext& context) {
         if (!stream.end_index) FindAwaitedMembers(context, *leader, stream, units);
       }
     }
+    // A cold start waits for a whole rack.
+    for (const auto& [id, node] : leader->observation().nodes) {
+      if (node.is_missing_witness && context.destroyed_rack_nodes.contains(id)) units.insert({id});
+    }
     for (const StorageUnit unit : units) std::ignore = co_await DeclareDestroyed(context, unit);
   }
 }

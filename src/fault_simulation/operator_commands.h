@@ -15,7 +15,8 @@ Task<> RestoreCluster(SimulationContext& context);
 Task<> RemoveDestroyedMachine(SimulationContext& context);
 
 // Runs until cancelled. A recovery needs an operator if one member of an open log pair has
-// restarted and the other never returns. This declares that member destroyed.
+// restarted and the other never returns, and a cold start needs one if a whole rack never returns.
+// This declares those nodes destroyed.
 Task<> DeclareAwaitedMembersLost(SimulationContext& context);
 
 // After a restore without the damaged machine's journal, runs `unlisted discard` for the log

@@ -5,7 +5,13 @@
 #include <string_view>
 #include <vector>
 
+#include "base/units.h"
+
 namespace spindown {
+
+// How often the sender of an emergency renews it, and how long it may take to find a new leader.
+inline constexpr Duration kEmergencyRenewalInterval = 1s;
+inline constexpr Duration kMaxEmergencyRenewalDelay = 6s;
 
 // Who sent a power request, and when it was first attempted.
 struct PowerOrigin {
@@ -23,6 +29,7 @@ struct PowerOrderRecord {
   struct Sender {
     PowerOrigin last_origin;
     std::vector<std::string> earlier_boot_ids;  // The oldest first.
+    bool has_limit_ended = false;               // Since `last_origin` was admitted.
   };
   std::vector<Sender> senders;  // The least recent first.
   // Of the limit. It orders the stored limit and a copy that a standby has fetched from the leader.

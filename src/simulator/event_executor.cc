@@ -196,8 +196,9 @@ void EventExecutor::RemoveDestroyedServers() {
 }
 
 void EventExecutor::DeclareDestroyed(NodeId node) {
-  tasks_.Spawn(SendToLeader<std::vector<VolumeLoss>>(
-      [node](Leader& leader) { return leader.DeclareDestroyed({node}); }));
+  tasks_.Spawn(SendToLeader<std::vector<VolumeLoss>>([node](Leader& leader) {
+    return leader.DeclareDestroyed({node}, /*allows_single_copy=*/true);
+  }));
 }
 
 nlohmann::ordered_json EventExecutor::BuildReport(const LatencyRecorder& recorder) const {

@@ -55,11 +55,27 @@ def test_only_destroyed_gives_up_the_last_copy_and_names_its_volume(start_cluste
     assert not cluster.get_nodes()[first]["is_evacuating"]
 
     losses = cluster.run_json("node", "remove", first, "--destroyed")["volumes"]
-    assert losses == [{"name": "share", "remaining_copies": 1, "working_copies": 0}]
+    assert losses == [
+        {"name": "share", "remaining_copies": 1, "working_copies": 0, "single_copy_bytes": 0}
+    ]
     disks = [disk for disk in cluster.run_json("disk", "list")["disks"] if disk["node"] == second]
     index = max(disks, key=lambda disk: disk["home_count"])["index"]
     output = cluster.run("disk", "replace", second, index, "--destroyed").stdout
     assert "Volume share has lost data" in output
+
+
+def test_destroyed_needs_consent_if_the_repair_does_not_fit(start_cluster):
+    cluster = start_cluster(nodes=2, policy="always-on")
+    cluster.create_volume("share", size=64 * 2**20)
+    assert "requires --destroyed" in (
+        cluster.run("node", "remove", "n02", "--allow-single-copy", exit_code=2).stderr
+    )
+    refusal = cluster.run("node", "remove", "n02", "--destroyed", exit_code=1).stderr
+    assert "64M would keep a single copy" in refusal and "volumes: share" in refusal
+    assert cluster.get_nodes()["n02"]["power_state"] == "on"
+
+    output = cluster.run("node", "remove", "n02", "--destroyed", "--allow-single-copy").stdout
+    assert "64M of volume share keep a single copy" in output
 
 
 def test_undrain_fails_a_waiting_removal(cluster):

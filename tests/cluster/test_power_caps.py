@@ -82,3 +82,14 @@ def test_emergency_holds_if_servers_are_off_before_the_controller_notices(start_
     time.sleep(3)
     assert count_running_nodes(cluster) == 0
     assert "emergency_ended" not in str(cluster.run_json("events"))
+
+
+def test_emergency_outlasts_its_hold_time_only_with_renewals(start_cluster):
+    cluster = start_cluster(time_scale=20, settings={"controller.emergency_hold_seconds": 10})
+    cluster.run("power", "emergency", "--deadline=10")
+    time.sleep(25)
+    assert count_running_nodes(cluster) == 0
+
+    cluster.run("power", "restore")
+    cluster.run("power", "emergency", "--deadline=10", "--renewal=none")
+    wait_until(lambda: count_running_nodes(cluster) > 0, "the emergency has expired")

@@ -69,9 +69,6 @@ def test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback(start_clust
     assert cluster.get_volume("share")["state"] == "recovering"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cold start does not wait for a single rack"
-)
 def test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback(
     start_cluster, tmp_path
 ):
@@ -84,6 +81,7 @@ def test_cold_start_waits_for_a_rack_that_has_served_alone_since_a_rollback(
         replace_directory(nodes_directory / name, tmp_path / name)
         disable_node(cluster, name)
     cluster.run("cluster", "up", exit_code=1)
+    cluster.run("config", "set", "controller.allow_majority_cold_start=true")
     cluster.connect("share").pwrite(DATA, 0)
     cluster.stop()
 

@@ -48,6 +48,7 @@ TEARDOWN_CALLS = [
     ("declareNodeDestroyed", NODE, None),
     ("quiesceCluster", {}, None),
     ("startEmergency", {}, {"deadline_seconds": 600}),
+    ("renewEmergency", {"query": "?boot_id=1"}, {"deadline_seconds": 600, "age_seconds": 1}),
     ("endEmergency", {}, None),
 ]
 UNLISTED_OPERATIONS = {"adoptUnlisted", "discardUnlisted"}
@@ -71,7 +72,8 @@ class DescribedApi:
     def call_operation(self, operation_id, parameters, body):
         """Validate a call with the documented role, and its refusal with each lower role."""
         method, path, operation = self.operations[operation_id]
-        target, role = path.format(**parameters), operation.get("x-role")
+        target = path.format(**parameters) + parameters.get("query", "")
+        role = operation.get("x-role")
         if body is not None:
             self.validate_value(body, operation["requestBody"]["content"]["application/json"])
         error_content = self.description["components"]["responses"]["Error"]["content"]

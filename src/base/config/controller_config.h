@@ -39,8 +39,8 @@ struct ControllerConfig {
                           "Shortest time between the power-on commands for two servers.");
     visitor.VisitDuration(
         "controller.emergency_hold_seconds", emergency_hold_time, {1s, 8760h},
-        "Time after the deadline of an emergency at which a controller that still "
-        "runs boots the cluster. Not divided by cluster.time_scale.");
+        "Time after the deadline and the last renewal of an emergency at which a controller that "
+        "still runs boots the cluster. Not divided by cluster.time_scale.");
     visitor.VisitCount("controller.max_concurrent_recoveries", max_concurrent_recoveries,
                        {1, 100000}, "Volume managers that may recover at the same time.");
     visitor.VisitCount("controller.handovers_per_second", handovers_per_second, {1, 100000},
@@ -48,9 +48,11 @@ struct ControllerConfig {
     visitor.VisitDuration("controller.min_plan_interval_ms", min_plan_interval, {0s, 1min},
                           "Least time from one plan to the next. It saves processor time, and "
                           "delays every step of a boot, a shed or a failover.");
-    visitor.VisitFlag("controller.allow_majority_cold_start", allows_majority_cold_start,
-                      "Serve after a cold start although nodes of several racks are absent, if "
-                      "most nodes run. If etcd was rolled back, reads can then be stale.");
+    visitor.VisitFlag(
+        "controller.allow_majority_cold_start", allows_majority_cold_start,
+        "Serve after one cold start although a whole rack is absent, or a minority of "
+        "nodes in several racks. If etcd was rolled back, reads can then be stale. "
+        "That cold start sets it to false.");
   }
 };
 

@@ -111,13 +111,17 @@ Task<Result<HttpResponse>> ServeDestruction(const ApiCall& call) {
   Leader& leader = *call.controller.leader();
   const Result<StorageUnit> unit = GetUnit(leader, call);
   if (!unit) co_return ForwardError(unit);
-  const Result<std::vector<VolumeLoss>> losses = co_await leader.DeclareDestroyed(*unit);
+  const auto allows_single_copy =
+      ReadQuerySwitch(call.target, "allow_single_copy", "false", "true");
+  if (!allows_single_copy) co_return ForwardError(allows_single_copy);
+  const auto losses = co_await leader.DeclareDestroyed(*unit, *allows_single_copy);
   if (!losses) co_return ForwardError(losses);
   ApiJson volumes = ApiJson::array();
   for (const VolumeLoss& loss : *losses) {
     volumes.push_back({{"name", loss.volume_name},
                        {"remaining_copies", loss.remaining_copy_count},
-                       {"working_copies", loss.working_copy_count}});
+                       {"working_copies", loss.working_copy_count},
+                       {"single_copy_bytes", loss.single_copy_bytes}});
   }
   co_return MakeApiResponse(ApiJson{{"volumes", std::move(volumes)}});
 }

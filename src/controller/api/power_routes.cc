@@ -264,6 +264,23 @@ Task<Result<HttpResponse>> StartEmergency(const ApiCall& call) {
   co_return RenderShutdown(co_await call.controller.leader()->StartEmergency(deadline, *origin));
 }
 
+Task<Result<HttpResponse>> RenewEmergency(const ApiCall& call) {
+  const Result<PowerOrigin> origin = ParseOrigin(call.target);
+  if (!origin) co_return ForwardError(origin);
+  if (origin->boot_id.empty()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a renewal needs the query parameter boot_id");
+  }
+  Duration deadline{};
+  Duration age{};
+  BodyReader reader(call.body);
+  reader.ReadRequired("deadline_seconds", deadline);
+  reader.ReadRequired("age_seconds", age);
+  if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
+  const Result<> renewed = call.controller.leader()->RenewEmergency(deadline, age, *origin);
+  if (!renewed) co_return ForwardError(renewed);
+  co_return RenderView(call, ViewNothing);
+}
+
 Task<Result<HttpResponse>> QuiesceCluster(const ApiCall& call) {
   co_return RenderShutdown(co_await call.controller.leader()->Quiesce());
 }
@@ -275,6 +292,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     AcceptBody({"PUT", "/v1/power/cap", kPower, SetCap}),
     {"DELETE", "/v1/power/cap", kPower, ServeCommand<ClearCap, ViewPower>},
     AcceptBody({"POST", "/v1/power/emergency", kPower, StartEmergency}),
+    AcceptBody({"PUT", "/v1/power/emergency", kPower, RenewEmergency}),
     {"DELETE", "/v1/power/emergency", kPower, ServeCommand<EndEmergency, ViewPower>},
     {"GET", "/v1/power/report", kReadOnly, GetReport},
     {"POST", "/v1/cluster/quiesce", kAdministrator, QuiesceCluster},

@@ -30,9 +30,13 @@ Result<> CheckNodeCount(const ClusterObservation& cluster) {
 
 // Applies the policy's batches of moves until none takes a home off a marked disk.
 void MoveMarkedHomes(PowerPolicy& policy, ClusterObservation& cluster) {
+  cluster.should_reclaim_all = true;  // Suppresses the moves that only balance load.
   std::vector<DiskId> retired_disks;
   for (const auto& [id, node] : cluster.nodes) {
     for (const uint32_t index : node.record.retired_disks) retired_disks.push_back({id, index});
+    for (uint32_t index = 0; node.record.is_removed && index < node.record.disk_count; ++index) {
+      retired_disks.push_back({id, index});
+    }
   }
   for (bool has_moved = true; std::exchange(has_moved, false);) {
     for (const HomeMove& move : policy.PlanMoves(cluster, retired_disks)) {
@@ -75,7 +79,6 @@ Result<> CheckEvacuationFits(const ClusterState& state, const Planner& planner,
                              const NodeRecord& marked_node) {
   ClusterObservation cluster = state.observation();
   cluster.nodes.at(marked_node.id).record = marked_node;
-  cluster.should_reclaim_all = true;  // Suppresses the moves that only balance load.
   SPINDOWN_RETURN_IF_ERROR(CheckNodeCount(cluster));
   MoveMarkedHomes(*planner.MakeScratchPolicy(), cluster);
 
@@ -85,6 +88,29 @@ Result<> CheckEvacuationFits(const ClusterState& state, const Planner& planner,
         CheckPlacement(cluster, domains, volume.record(), cluster.volumes.at(id).record));
   }
   return {};
+}
+
+std::map<std::string, uint64_t> EstimateSingleCopySizes(const ClusterState& state,
+                                                        const Planner& planner,
+                                                        const NodeRecord& marked_node,
+                                                        StorageUnit unit) {
+  ClusterObservation cluster = state.observation();
+  cluster.nodes.at(marked_node.id).record = marked_node;
+  MoveMarkedHomes(*planner.MakeScratchPolicy(), cluster);
+
+  const auto is_remaining = [&](DiskId disk) {
+    return !IsDestroyed(cluster.nodes.at(disk.node).record, disk.index);
+  };
+  std::map<std::string, uint64_t> sizes;
+  for (const auto& [id, volume] : cluster.volumes) {
+    for (const RunPlacement& run : volume.record.runs) {
+      if (std::ranges::count_if(run.disks, is_remaining) < 2 &&
+          std::ranges::any_of(run.disks, [&](DiskId disk) { return unit.Contains(disk); })) {
+        sizes[volume.record.name] += run.range.length;
+      }
+    }
+  }
+  return sizes;
 }
 
 }  // namespace spindown

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "controller/state/planner.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 
@@ -9,5 +13,12 @@ namespace spindown {
 // if a run would end up in one rack.
 Result<> CheckEvacuationFits(const ClusterState& state, const Planner& planner,
                              const NodeRecord& marked_node);
+
+// Runs the repair on a copy of the cluster in which `marked_node` has given `unit` up. Returns, by
+// volume name, the size of the runs with a home on `unit` that are left with fewer than two homes.
+std::map<std::string, uint64_t> EstimateSingleCopySizes(const ClusterState& state,
+                                                        const Planner& planner,
+                                                        const NodeRecord& marked_node,
+                                                        StorageUnit unit);
 
 }  // namespace spindown

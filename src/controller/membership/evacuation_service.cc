@@ -7,6 +7,8 @@
 #include <map>
 #include <utility>
 
+#include "base/result_macros.h"
+#include "base/text.h"
 #include "controller/membership/evacuation_fit.h"
 #include "controller/volumes/unlisted_volume.h"
 #include "controller/volumes/volume_status.h"
@@ -140,17 +142,41 @@ void MergeLosses(std::vector<VolumeLoss>& losses, const std::vector<VolumeLoss>&
   }
 }
 
-// Returns the names of the volumes that would have no working copy of some data.
-std::string FormatLastCopies(const std::vector<VolumeLoss>& losses) {
+std::string FormatVolumeNames(const std::vector<VolumeLoss>& losses,
+                              const std::function<bool(const VolumeLoss&)>& is_named) {
   std::vector<std::string> names;
   for (const VolumeLoss& loss : losses) {
-    if (loss.working_copy_count == 0) names.push_back(loss.volume_name);
+    if (is_named(loss)) names.push_back(loss.volume_name);
   }
   if (const size_t count = names.size(); count > kMaxNamedVolumeCount) {
     names.resize(kMaxNamedVolumeCount);
     names.push_back(fmt::format("and {} more", count - kMaxNamedVolumeCount));
   }
   return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// Returns the names of the volumes that would have no working copy of some data.
+std::string FormatLastCopies(const std::vector<VolumeLoss>& losses) {
+  return FormatVolumeNames(losses, [](const auto& loss) { return loss.working_copy_count == 0; });
+}
+
+void AddSingleCopySizes(const std::map<std::string, uint64_t>& sizes,
+                        std::vector<VolumeLoss>& losses) {
+  for (VolumeLoss& loss : losses) {
+    if (sizes.contains(loss.volume_name)) loss.single_copy_bytes = sizes.at(loss.volume_name);
+  }
+}
+
+Result<> CheckRepairFits(StorageUnit unit, const std::vector<VolumeLoss>& losses) {
+  uint64_t size = 0;
+  for (const VolumeLoss& loss : losses) size += loss.single_copy_bytes;
+  if (size == 0) return {};
+  return MakeError(
+      ErrorCode::kNoSpace,
+      "the repair of {} does not fit: {} would keep a single copy, also of new writes, in these "
+      "volumes: {}; add servers, delete volumes, or pass --allow-single-copy",
+      FormatStorageUnit(unit), FormatSize(size),
+      FormatVolumeNames(losses, [](const auto& loss) { return loss.single_copy_bytes > 0; }));
 }
 
 bool IsDown(const ClusterState& cluster, StorageUnit unit) {
@@ -164,17 +190,23 @@ bool NeedsShutdown(const ClusterState& cluster, const NodeEntry& node) {
   return node.is_running() || (cluster.IsPowered(node) && !node.is_bmc_silent);
 }
 
-// Fails if `unit` works and holds a last copy. Otherwise returns the conditions of the commit.
-Result<std::vector<Transaction::Comparison>> CheckDestruction(
-    const ClusterState& cluster, StorageUnit unit, const std::vector<VolumeLoss>& losses) {
-  if (IsDown(cluster, unit)) return {};
-  const std::string last_copies = FormatLastCopies(losses);
-  if (last_copies.empty()) return CompareVolumeStates(cluster, unit);
-  return MakeError(
-      ErrorCode::kConflict,
-      "{} still works and holds the last working copy of data of these volumes: "
-      "{}; omit --destroyed to move that data first, or test the server with `node restart`",
-      FormatStorageUnit(unit), last_copies);
+// Fails if `unit` works and holds a last copy, or if a run would keep a single copy without
+// consent. Otherwise returns the conditions of the commit.
+Result<std::vector<Transaction::Comparison>> CheckDestruction(const ClusterState& cluster,
+                                                              StorageUnit unit,
+                                                              const std::vector<VolumeLoss>& losses,
+                                                              bool allows_single_copy) {
+  const bool is_down = IsDown(cluster, unit);
+  if (const std::string last_copies = FormatLastCopies(losses); !is_down && !last_copies.empty()) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "{} still works and holds the last working copy of data of these volumes: "
+        "{}; omit --destroyed to move that data first, or test the server with `node restart`",
+        FormatStorageUnit(unit), last_copies);
+  }
+  if (!allows_single_copy) SPINDOWN_RETURN_IF_ERROR(CheckRepairFits(unit, losses));
+  if (is_down) return {};
+  return CompareVolumeStates(cluster, unit);
 }
 
 // Returns another node that is stopped for maintenance and shares a run with `unit`, or null. A
@@ -315,7 +347,8 @@ Task<Result<>> EvacuationService::RemoveNode(NodeId id) {
   }
 }
 
-Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(StorageUnit unit) {
+Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(StorageUnit unit,
+                                                                          bool allows_single_copy) {
   const Result<NodeEntry*> found = GetNode(unit);
   if (!found) co_return ForwardError(found);
   NodeEntry& node = **found;
@@ -347,9 +380,10 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
       co_return MakeError(ErrorCode::kConflict, "node {} has started again during the command",
                           FormatNodeName(unit.node));
     }
-    auto comparisons = CheckDestruction(cluster_, unit, losses);
-    if (!comparisons) co_return ForwardError(comparisons);
     MarkGivenUp(record, unit, NeedsShutdown(cluster_, node));
+    AddSingleCopySizes(EstimateSingleCopySizes(cluster_, planner_, record, unit), losses);
+    auto comparisons = CheckDestruction(cluster_, unit, losses, allows_single_copy);
+    if (!comparisons) co_return ForwardError(comparisons);
     const Result<> stored =
         co_await cluster_.SwapNodeRecord(std::move(record), *std::move(comparisons));
     if (stored || IsGivenUp(node.record(), unit)) break;

@@ -47,7 +47,7 @@ class EvacuationService {
   Task<Result<EvacuationProgress>> GetProgress(EvacuationRequest request);
   // Starts a removal, and waits for it for a bounded time.
   Task<Result<>> RemoveNode(NodeId id);
-  Task<Result<std::vector<VolumeLoss>>> DeclareDestroyed(StorageUnit unit);
+  Task<Result<std::vector<VolumeLoss>>> DeclareDestroyed(StorageUnit unit, bool allows_single_copy);
 
   // True if this term has verified that no volume needs the marked `unit`.
   bool IsEvacuated(StorageUnit unit) const { return evacuated_units_.contains(unit); }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <map>
 
 #include "metadata/failure_domain.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kConfirmationTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kMaxNamedNodeCount = 8;
+constexpr const char* kWaiverKey = "controller.allow_majority_cold_start";
 
 std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
   if (missing_nodes.empty()) return {};
@@ -20,9 +22,9 @@ std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
     if (names.size() < kMaxNamedNodeCount) names.push_back(FormatNodeName(id));
   }
   return fmt::format(
-      "nodes that can confirm that etcd was not rolled back: {}{}; start them, end a power cap, or "
-      "remove destroyed ones",
-      fmt::join(names, ", "), names.size() < missing_nodes.size() ? " and others" : "");
+      "nodes that can confirm that etcd was not rolled back: {}{}; start them, end a power cap, "
+      "remove destroyed ones, or see {}",
+      fmt::join(names, ", "), names.size() < missing_nodes.size() ? " and others" : "", kWaiverKey);
 }
 
 }  // namespace
@@ -123,7 +125,41 @@ bool HistoryGate::IsPossibleLogger(NodeId id) const {
          (witnesses_ && witnesses_->possible_loggers.Contains(id));
 }
 
+// A rack can serve alone, with log pairs of its own nodes. One missing witness cannot, so the rack
+// is present if any other of its nodes runs.
+std::vector<NodeId> HistoryGate::ListWitnessesOfAbsentRacks(
+    const std::vector<NodeId>& missing_nodes) const {
+  struct Rack {
+    size_t node_count = 0;
+    bool has_running_node = false;
+    bool has_running_witness = false;
+    std::vector<NodeId> missing_witnesses;
+  };
+  const FailureDomainMap& domains = cluster_.domains();
+  std::map<FailureDomain, Rack> racks;
+  for (const auto& [id, node] : cluster_.nodes()) {
+    if (node.record().is_removed) continue;
+    Rack& rack = racks[domains.GetDomain(id)];
+    ++rack.node_count;
+    if (node.lifecycle.heartbeat_boot_id() == 0) continue;
+    rack.has_running_node = true;
+    rack.has_running_witness |= witnesses_->nodes.Contains(id);
+  }
+  for (const NodeId id : missing_nodes) {
+    racks[domains.GetDomain(id)].missing_witnesses.push_back(id);
+  }
+  std::vector<NodeId> witnesses;
+  for (const auto& [domain, rack] : racks) {
+    const bool is_present =
+        rack.missing_witnesses.size() == 1 ? rack.has_running_node : rack.has_running_witness;
+    if (is_present || rack.node_count == 1) continue;
+    std::ranges::copy(rack.missing_witnesses, std::back_inserter(witnesses));
+  }
+  return witnesses;
+}
+
 void HistoryGate::CountWitnesses() {
+  if (!waiver_update_.empty()) return;
   RecordPossibleLoggers();
   FailureDomainMap domains;
   for (const auto& [id, node] : cluster_.nodes()) domains.SetNode(node.record());
@@ -142,10 +178,16 @@ void HistoryGate::CountWitnesses() {
   std::erase_if(possible_loggers, [this](NodeId id) { return !IsPossibleLogger(id); });
   // Any other list includes nodes that had failed long before.
   const bool is_list_from_leader = witnesses_ && !witnesses_->is_restore_unconfirmed;
-  const bool allows_majority = !is_list_from_leader || !domains.SpansTwoDomains(possible_loggers) ||
-                               environment_.config().controller.allows_majority_cold_start;
-  if ((allows_majority && confirmed_count > missing_nodes.size()) ||
-      !domains.SpansTwoDomains(missing_nodes)) {
+  const bool has_waiver =
+      is_list_from_leader && environment_.config().controller.allows_majority_cold_start;
+  const bool allows_majority =
+      !is_list_from_leader || has_waiver || !domains.SpansTwoDomains(possible_loggers);
+  const bool has_enough_witnesses = (allows_majority && confirmed_count > missing_nodes.size()) ||
+                                    !domains.SpansTwoDomains(missing_nodes);
+  if (has_enough_witnesses && has_waiver) return waiver_update_.Spawn(ConsumeWaiver());
+  if (has_enough_witnesses && is_list_from_leader) {
+    missing_nodes = ListWitnessesOfAbsentRacks(missing_nodes);
+  } else if (has_enough_witnesses) {
     missing_nodes = ListUnverifiedJournals();
     // This boots them even if the restore has no volume.
     for (const NodeId id : missing_nodes) cluster_.nodes().at(id).observation.is_check_due = true;
@@ -154,6 +196,16 @@ void HistoryGate::CountWitnesses() {
   if (is_confirmed_) return;
   environment_.probes().RecordHit("controller.history_unconfirmed");
   SetMissingNodes(std::move(missing_nodes));
+}
+
+// The waiver ends before anything serves, so no failover leaves it in force.
+Task<> HistoryGate::ConsumeWaiver() {
+  if (co_await settings_.ApplyChanges({{kWaiverKey, "false"}})) {
+    is_confirmed_ = true;
+    cluster_.changed().Set();
+  } else {
+    co_await environment_.clock().SleepFor(kRetryDelay);
+  }
 }
 
 // No manager runs while the gate is closed, so the volumes' reports are free to tell `status` the

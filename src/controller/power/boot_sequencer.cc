@@ -9,6 +9,7 @@
 #include "controller/power/outage.h"
 #include "controller/volumes/volume_status.h"
 #include "metadata/copy_rule.h"
+#include "metadata/power_order_record.h"
 #include "rpc/connection_refusal.h"
 
 namespace spindown {
@@ -444,6 +445,15 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
 }
 
 Task<> BootSequencer::StartBoots() {
+  // If no server runs at the start of the term, an emergency that no leader could store may have
+  // shut them down. Its next renewal must arrive first.
+  if (!std::exchange(has_awaited_renewals_, true) &&
+      std::ranges::none_of(cluster_.nodes(), [](const auto& entry) {
+        return entry.second.is_running() && entry.second.lifecycle.heartbeat_boot_id() != 0 &&
+               entry.second.observation.has_power_control();
+      })) {
+    co_await environment_.clock().SleepFor(kMaxEmergencyRenewalDelay);
+  }
   while (co_await store_.ConfirmTerm() && !limits_.is_shutting_down()) {
     NodeEntry* const node = SelectNextBoot();
     if (node == nullptr) co_return;

@@ -101,6 +101,7 @@ class BootSequencer {
   std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.
   std::set<NodeId> restarting_nodes_;
   std::set<NodeId> unpowered_failed_nodes_;  // As of the last plan, and without a boot since.
+  bool has_awaited_renewals_ = false;
   TaskScope commands_;
   TaskScope boot_loop_;
 };

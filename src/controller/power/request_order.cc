@@ -46,6 +46,19 @@ Result<> RequestOrder::AdmitRequest(const PowerOrigin& origin) {
   return {};
 }
 
+Result<> RequestOrder::AdmitRenewal(const PowerOrigin& origin) {
+  const auto known =
+      std::ranges::find(record_.senders, origin, &PowerOrderRecord::Sender::last_origin);
+  if (known == record_.senders.end() || !known->has_limit_ended) return AdmitRequest(origin);
+  return MakeError(ErrorCode::kConflict, "the {} has ended", limit_name_);
+}
+
+void RequestOrder::EndLimit(const std::optional<std::string>& source) {
+  for (PowerOrderRecord::Sender& sender : record_.senders) {
+    sender.has_limit_ended |= !source || sender.last_origin.source == source;
+  }
+}
+
 // A merge could not order two boot IDs of a host, and would refuse every request of its current
 // boot if it took that for the earlier one.
 void RequestOrder::InheritSenders(const std::string& encoded_order) {

@@ -20,6 +20,10 @@ class RequestOrder {
   Task<Result<>> Load();
   // Fails with kConflict if a later request of the same source and host has been admitted.
   Result<> AdmitRequest(const PowerOrigin& origin);
+  // Like AdmitRequest, but also fails if the limit of `origin` has ended since it was admitted.
+  Result<> AdmitRenewal(const PowerOrigin& origin);
+  // Of every source if `source` is unset.
+  void EndLimit(const std::optional<std::string>& source);
   // Replaces the senders with those of `encoded_order`, a PowerOrderRecord with a later version.
   // An empty or invalid `encoded_order` changes nothing.
   void InheritSenders(const std::string& encoded_order);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/result_macros.h"
+
 namespace spindown {
 namespace {
 
@@ -149,7 +151,7 @@ void ShutdownService::ApplyPlan() {
            entry.second + environment_.config().controller.emergency_hold_time;
   };
   if (std::ranges::all_of(source_deadlines_, has_hold_time_passed)) {
-    tasks_.Spawn(HandlePowerReturn("the controller still has power long after the deadline"));
+    tasks_.Spawn(HandlePowerReturn("every lease has expired, and the controller still has power"));
   } else if (power_off_->DetectPowerReturn()) {
     tasks_.Spawn(HandlePowerReturn("a server has powered on without a command"));
   }
@@ -168,13 +170,13 @@ Task<Result<ShutdownOutcome>> ShutdownService::Quiesce() {
   co_return MakeOutcome(start_time, FindUnsealedVolume());
 }
 
-Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
-                                                              PowerOrigin origin) {
-  if (const Result<> admitted = order_.AdmitRequest(origin); !admitted) {
-    co_return ForwardError(admitted);
-  }
-  const std::string source = source_deadlines_.size() < kMaxSourceCount ? origin.source : "";
-  const TimePoint start_time = environment_.GetTime();
+std::string ShutdownService::GetSourceName(const PowerOrigin& origin) const {
+  const bool fits =
+      source_deadlines_.size() < kMaxSourceCount || source_deadlines_.contains(origin.source);
+  return fits ? origin.source : "";
+}
+
+void ShutdownService::BeginEmergency(Duration deadline, const PowerOrigin& origin) {
   const WallTime now = environment_.clock().GetWallTime();
   const bool is_earliest = !emergency_ || now + deadline < emergency_->deadline;
   if (is_earliest) {
@@ -189,12 +191,21 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
       emergency_->boots.push_back({id, node.record().boot_id});
     }
   }
-  AddSource(source, now + deadline);
+  AddSource(GetSourceName(origin), now + deadline);
   tasks_.Spawn(SaveState());  // The shutdown must not wait for the metadata store.
   if (is_earliest || power_off_) {
     procedure_.CancelAll();
     procedure_.Spawn(RunEmergency());
   }
+}
+
+Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
+                                                              PowerOrigin origin) {
+  if (const Result<> admitted = order_.AdmitRequest(origin); !admitted) {
+    co_return ForwardError(admitted);
+  }
+  const TimePoint start_time = environment_.GetTime();
+  BeginEmergency(deadline, origin);
   if (!co_await planner_.WaitUntil([&] { return !emergency_ || FindPoweredNode().empty(); },
                                    deadline)) {
     co_await meter_.CollectReadings(environment_.GetTime() + kReadingTimeout);
@@ -202,8 +213,29 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
   co_return MakeOutcome(start_time, emergency_ ? FindPoweredNode() : "the emergency has ended");
 }
 
+Result<> ShutdownService::RenewEmergency(Duration deadline, Duration age, const PowerOrigin& origin,
+                                         WallTime host_boot_time) {
+  const WallTime now = environment_.clock().GetWallTime();
+  const std::string source = GetSourceName(origin);
+  const bool is_known = source_deadlines_.contains(source);
+  if (!emergency_ && host_boot_time > now - age) {
+    return MakeError(ErrorCode::kConflict,
+                     "the emergency has ended: the host of the controller has booted since");
+  }
+  SPINDOWN_RETURN_IF_ERROR(order_.AdmitRenewal(origin));
+  if (!is_known) {
+    environment_.probes().RecordHit("controller.emergency_restarted_by_renewal");
+    BeginEmergency(std::max(deadline - age, Duration::zero()), origin);
+    return {};
+  }
+  AddSource(source, now);
+  if (renewal_save_.empty()) renewal_save_.Spawn(SaveOrLogError());
+  return {};
+}
+
 Task<Result<>> ShutdownService::WithdrawEmergency(RestoreRequest request) {
   if (Result<> admitted = order_.AdmitRequest(request.origin); !admitted) co_return admitted;
+  order_.EndLimit(request.origin.source);
   if (emergency_) {
     std::erase_if(emergency_->sources,
                   [&](const std::string& source) { return request.EndsSource(source); });
@@ -224,6 +256,7 @@ Task<Result<>> ShutdownService::EndEmergency(std::string reason) {
   source_deadlines_.clear();
   inherited_off_nodes_.clear();
   has_restarted_ = false;
+  order_.EndLimit(std::nullopt);
   // A restore that ends nothing must still supersede an emergency that arrives late.
   if (!std::exchange(emergency_, std::nullopt)) co_return co_await SaveEmergency();
   cluster_.observation().should_reclaim_all = false;
@@ -290,9 +323,13 @@ Task<Result<>> ShutdownService::SaveEmergency() {
   co_return {};
 }
 
-Task<> ShutdownService::SaveState() {
+Task<> ShutdownService::SaveOrLogError() {
   const Result<> saved = co_await SaveEmergency();
   if (!saved) spdlog::error("cannot save the emergency: {}", saved.error().message);
+}
+
+Task<> ShutdownService::SaveState() {
+  co_await SaveOrLogError();
   co_await ledger_.Save();
   co_await planner_.SaveHistory();
 }

@@ -23,10 +23,11 @@ namespace spindown {
 
 // Stops the whole cluster: for a power emergency, or before a planned shutdown.
 //
-// An emergency survives a failover. It ends once every source has withdrawn it, or with evidence
-// that power has returned: a server boots without a command, a controller whose host has booted
-// since finds no node from before the emergency, or the leader outlives the deadline of every
-// source by controller.emergency_hold_seconds.
+// An emergency is a lease of each of its sources, and survives a failover. A lease expires
+// controller.emergency_hold_seconds after its deadline or its last renewal, whichever is later. The
+// emergency ends once every lease is withdrawn or has expired, or with evidence that power has
+// returned: a server boots without a command, or a controller whose host has booted since finds no
+// node from before the emergency.
 class ShutdownService {
  public:
   ShutdownService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
@@ -53,12 +54,18 @@ class ShutdownService {
   Task<Result<ShutdownOutcome>> Quiesce();
   // `deadline` is unscaled time from now. A repeated call can only bring the deadline forward.
   Task<Result<ShutdownOutcome>> StartEmergency(Duration deadline, PowerOrigin origin);
+  // Extends the lease of the request that `origin` sent `age` ago with `deadline`, and repeats that
+  // request if no leader has stored it. Fails with kConflict once the lease has ended.
+  Result<> RenewEmergency(Duration deadline, Duration age, const PowerOrigin& origin,
+                          WallTime host_boot_time);
   Task<Result<>> WithdrawEmergency(RestoreRequest request);
   std::vector<std::string> GetEmergencySources() const;
   bool is_emergency() const { return emergency_.has_value(); }
 
  private:
   void SetPhase(ShutdownPhase phase);
+  std::string GetSourceName(const PowerOrigin& origin) const;
+  void BeginEmergency(Duration deadline, const PowerOrigin& origin);
   // Adds `source` to the emergency, or extends its hold time.
   void AddSource(const std::string& source, WallTime deadline);
   Task<Result<>> EndEmergency(std::string reason);
@@ -66,6 +73,7 @@ class ShutdownService {
   Task<> ResumeAfterQuiesce();
   Task<> HandlePowerReturn(const char* evidence);
   Task<Result<>> SaveEmergency();
+  Task<> SaveOrLogError();
   Task<> SaveState();
   bool HasStartingNode() const;
   bool HasReclaimableData() const;
@@ -95,6 +103,7 @@ class ShutdownService {
   bool has_restarted_ = false;
   Semaphore save_mutex_{1};
   TaskScope tasks_;
+  TaskScope renewal_save_;
   TaskScope procedure_;  // RunEmergency or ResumeAfterQuiesce.
 };
 

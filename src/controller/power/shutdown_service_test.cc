@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "controller/testing/controller_fixture.h"
 
 namespace spindown {
@@ -313,13 +311,6 @@ TEST_F(EmergencyHandoverTest, NewControllerContinuesTheEmergency) {
   EXPECT_EQ(&GetLeaderProcess(), controllers.back().get());
 }
 
-// An expected failure; see `power-limits` in the known issues.
-TEST_F(EmergencyHandoverTest, LeaderWithoutACopyBootsNoServer) {
-  ElectLeaderWithoutCopy();
-  world.RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountPoweredServers(), 0), "CountPoweredServers");
-}
-
 TEST_F(EmergencyHandoverTest, LateCopyAbortsTheBootsOfTheNextLeader) {
   ElectLeaderWithoutCopy();
   world.RunFor(10s);
@@ -356,6 +347,97 @@ TEST_F(EmergencyHandoverTest, BootOfTheHostOfTheLeaderEndsTheEmergencyOfALateCop
   ElectLeaderWithoutCopy();
   GetStandby().Resume();
   ExpectNoEmergency();
+}
+
+// A sender that renews its emergency at whichever controller leads.
+class EmergencyRenewalTest : public ShutdownTest {
+ protected:
+  void SetUp() override { host_boot_time = kVirtualCalendarOrigin; }
+  void StartRenewedEmergency() {
+    start_time = clock.GetTime();
+    ASSERT_EQ(Await(GetLeader().StartEmergency(2min, origin)).value().obstacle, "");
+    renewals.Spawn(RunRenewals());
+  }
+  Task<> RunRenewals() {
+    for (;; co_await clock.SleepFor(kEmergencyRenewalInterval)) {
+      for (const auto& process : controllers) {
+        Leader* const leader = process->controller.leader();
+        if (leader != nullptr &&
+            !leader->RenewEmergency(2min, clock.GetTime() - start_time, origin)) {
+          co_return;
+        }
+      }
+    }
+  }
+  void ForgetEmergency() {
+    metadata.SetFaults({.is_unavailable = true});
+    world.RunFor(5s);
+    StartRenewedEmergency();
+    controllers.clear();
+    world.RunFor(10s);
+    StartController();
+    metadata.SetFaults({});
+  }
+  bool BootsWithin(Duration timeout) {
+    return world.RunUntil([&] { return CountPoweredServers() > 0; }, timeout);
+  }
+
+  const PowerOrigin origin{"ups", "host", "boot", 1};
+  VirtualProcess sender{world, "ups:1"};
+  Clock& clock = sender.clock();
+  TimePoint start_time;
+  TaskScope renewals;
+};
+
+TEST_F(EmergencyRenewalTest, LeaderWithoutACopyBootsNoServer) {
+  ForgetEmergency();
+  EXPECT_FALSE(BootsWithin(5min));
+  EXPECT_THAT(PeekRecord<EmergencyRecord>(metadata, "").record.sources,
+              testing::ElementsAre("ups"));
+}
+
+TEST_F(EmergencyRenewalTest, BootOfTheHostOfTheLeaderEndsAForgottenEmergency) {
+  host_boot_time.reset();
+  ForgetEmergency();
+  ExpectServing();
+  EXPECT_TRUE(renewals.empty());
+}
+
+TEST_F(EmergencyRenewalTest, HoldTimeCountsFromTheLastRenewalInEveryTerm) {
+  StartRenewedEmergency();
+  EXPECT_FALSE(BootsWithin(3 * config.controller.emergency_hold_time));
+  renewals.CancelAll();
+  ReplaceLeader();
+  EXPECT_FALSE(BootsWithin(config.controller.emergency_hold_time - 30s));
+  world.RunFor(30s);
+  ExpectServing();
+}
+
+TEST_F(EmergencyRenewalTest, RestoreFromAnotherHostEndsTheRenewalsInEveryTerm) {
+  StartRenewedEmergency();
+  renewals.CancelAll();
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  ReplaceLeader();
+  renewals.Spawn(RunRenewals());
+  ExpectServing();
+  EXPECT_TRUE(renewals.empty());
+}
+
+TEST_F(EmergencyRenewalTest, RestoreOfTheSourceFromAnotherHostEndsOnlyItsRenewals) {
+  StartRenewedEmergency();
+  ASSERT_TRUE(Await(GetLeader().StartEmergency(2min, {"other"})));
+  ASSERT_TRUE(Await(GetLeader().RestorePower({.origin = {"ups"}, .is_for_all_sources = false})));
+  world.RunFor(1min);
+  EXPECT_TRUE(renewals.empty());
+  EXPECT_THAT(GetLeader().shutdown().GetEmergencySources(), testing::ElementsAre("other"));
+}
+
+TEST_F(EmergencyRenewalTest, ReturnOfMainsPowerEndsTheRenewals) {
+  StartRenewedEmergency();
+  GetServer(3).power().SetMainsPower(false);
+  GetServer(3).power().SetMainsPower(true);
+  ExpectServing();
+  EXPECT_TRUE(renewals.empty());
 }
 
 class ShutdownLatencyTest : public ShutdownTest, public testing::WithParamInterface<int> {};

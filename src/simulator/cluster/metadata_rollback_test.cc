@@ -91,6 +91,10 @@ class MetadataRollbackTest : public testing::Test {
     CreateThirdVolume();
     return journals;
   }
+  void WaiveWitnesses() {
+    ASSERT_TRUE(world_.RunToCompletion(
+        cluster_.FindLeader()->ChangeSettings({{"controller.allow_majority_cold_start", "true"}})));
+  }
   bool IsVolumeStored(VolumeId id) {
     return cluster_.metadata().Get(MakeKey<VolumeRecord>(id)).revision != 0;
   }
@@ -107,10 +111,38 @@ class MetadataRollbackTest : public testing::Test {
   MemoryMetadataServer::Contents old_contents_;
 };
 
-TEST_F(MetadataRollbackTest, ColdStartWithoutOneOfTwoRacksServesAfterOneSpinUp) {
+TEST_F(MetadataRollbackTest, ColdStartWithoutMostOfOneRackServesAfterOneSpinUp) {
   // An open stream would wait for its absent member.
   ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
+  RestartWithout({1, 3, 5});
+  EXPECT_TRUE(WaitUntilServing(20s));
+}
+
+TEST_F(MetadataRollbackTest, ColdStartWithoutAWholeRackServesAfterTheWaiver) {
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
   RestartWithout({1, 3, 5, 7});
+  ASSERT_FALSE(WaitUntilServing(1min));
+  WaiveWitnesses();
+  EXPECT_TRUE(WaitUntilServing(20s));
+}
+
+TEST_F(MetadataRollbackTest, ColdStartWithoutAWholeRackServesAfterItsRemoval) {
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
+  RestartWithout({1, 3, 5, 7});
+  ASSERT_FALSE(WaitUntilServing(1min));
+  for (const NodeId id : {1, 3, 5, 7}) {
+    ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->DeclareDestroyed({id})));
+  }
+  EXPECT_TRUE(WaitUntilServing(20s));
+}
+
+TEST_F(MetadataRollbackTest, OneAbsentWitnessIsNoAbsentRack) {
+  for (const NodeId id : {1, 3, 5}) {
+    cluster_.GetServer(id).power().SetMainsPower(false);
+    world_.RunFor(1min);
+  }
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
+  RestartWithout({7});
   EXPECT_TRUE(WaitUntilServing(20s));
 }
 
@@ -334,16 +366,19 @@ TEST_F(MetadataRollbackTest, MaintenanceOfAwaitedNodesDoesNotEndTheWaitOfAnyLead
   EXPECT_FALSE(world_.RunToCompletion(cluster_.FindLeader()->DeleteVolume(2, true)));
 }
 
-TEST_F(MetadataRollbackTest, SettingLetsAMajorityServe) {
+TEST_F(MetadataRollbackTest, SettingLetsAMajorityServeOnce) {
   ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
   RestartWithout({7, 8});
   ASSERT_FALSE(WaitUntilServing(1min));
   const LeaderView& view = cluster_.FindLeader()->view();
   EXPECT_THAT(GetVolumeStatus(view, view.cluster.volumes().at(2)).blocked_reason,
               HasSubstr("n07, n08"));
-  ASSERT_TRUE(world_.RunToCompletion(
-      cluster_.FindLeader()->ChangeSettings({{"controller.allow_majority_cold_start", "true"}})));
-  EXPECT_TRUE(WaitUntilServing(1min));
+  WaiveWitnesses();
+  ASSERT_TRUE(WaitUntilServing(1min));
+
+  ASSERT_TRUE(world_.RunToCompletion(cluster_.FindLeader()->Quiesce()));
+  RestartWithout({5, 6, 7, 8});
+  EXPECT_FALSE(WaitUntilServing(1min));
 }
 
 TEST_F(MetadataRollbackTest, ConfirmedDeletionSurvivesAnImmediateLossOfTheStore) {

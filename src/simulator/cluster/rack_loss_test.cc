@@ -58,14 +58,14 @@ class RackLossTest : public testing::Test {
         15min);
   }
 
-  void DestroyRack(std::string_view rack) {
+  void DestroyRack(std::string_view rack, bool allows_single_copy = false) {
     for (SimulatedServer& server : cluster_->servers()) {
       if (server.rack() == rack) server.power().SetMainsPower(false);
     }
     world_.RunFor(10s);
     for (const SimulatedServer& server : cluster_->servers()) {
       if (server.rack() != rack) continue;
-      ASSERT_TRUE(Await(GetLeader().DeclareDestroyed({server.id()})));
+      ASSERT_TRUE(Await(GetLeader().DeclareDestroyed({server.id()}, allows_single_copy)));
     }
   }
 
@@ -143,7 +143,8 @@ TEST_F(RackLossTest, HomesAndLogRecordsOfASingleRackMoveWhenASecondRackJoins) {
 TEST_F(RackLossTest, RunsWhoseRepairDoesNotFitPinNoLogs) {
   StartCluster({"a", "b", "c"});
   ASSERT_TRUE(Await(GetLeader().CreateVolume({.name = "filler", .size = kVolumeSize / 2})));
-  DestroyRack("a");
+  ASSERT_TRUE(HasError(Await(GetLeader().DeclareDestroyed({1})), ErrorCode::kNoSpace));
+  DestroyRack("a", /*allows_single_copy=*/true);
   for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) WriteBlock(offset, 'b');
   world_.RunFor(15min);
   EXPECT_EQ(GetStatus().redundancy, 1);
