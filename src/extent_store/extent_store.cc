@@ -8,6 +8,7 @@
 #include "base/byte_ranges.h"
 #include "device/disk_profile.h"
 #include "device/read_batch.h"
+#include "extent_store/home_copy.h"
 #include "extent_store/home_disk.h"
 #include "extent_store/scrubber.h"
 #include "rpc/read_admission.h"
@@ -47,9 +48,11 @@ Result<> ValidateReadSize(uint64_t size, uint64_t max_size) {
 // Awaits a device `write` within the volume range `range`, which delays reads of higher epochs.
 Task<Result<>> TrackWrite(LocalHome& home, Epoch epoch, ByteRange range, Task<Result<>> write) {
   home.active_write_epoch = epoch;
-  home.active_write_range = range;
+  const ByteRange other = home.active_write_count++ == 0 ? range : home.active_write_range;
+  home.active_write_range =
+      MakeRange(std::min(range.offset, other.offset), std::max(range.end(), other.end()));
   const Result<> result = co_await write;
-  home.active_write_range = {};
+  if (--home.active_write_count == 0) home.active_write_range = {};
   home.active_write_completed.NotifyAll();
   co_return result;
 }
@@ -60,11 +63,14 @@ Task<Result<>> TrackWrite(LocalHome& home, Epoch epoch, ByteRange range, Task<Re
 class DiskExtentStore final : public ExtentStore {
  public:
   explicit DiskExtentStore(const ExtentStoreOptions& options)
-      : fence_(options.fence),
+      : runtime_(options.runtime),
+        fence_(options.fence),
         clock_(options.runtime.clock),
         model_clock_(options.runtime.model_clock),
         probes_(options.runtime.probes),
-        read_admission_(options.runtime.memory) {
+        read_admission_(options.runtime.memory),
+        copy_send_rate_(options.runtime.clock, options.config.node.max_copy_mib_per_second * kMiB),
+        copy_receive_rate_(copy_send_rate_) {
     for (VersionedDevice* device : options.devices) {
       disks_.push_back(std::make_unique<HomeDisk>(*device, options.config.disk.extent_size,
                                                   options.runtime,
@@ -82,6 +88,8 @@ class DiskExtentStore final : public ExtentStore {
         requests_, [this](ListHomeDataRequest request) { return ListData(request); });
     options.server.RegisterTask<WriteHomeRequest>(
         requests_, [this](WriteHomeRequest request) { return WriteHome(std::move(request)); });
+    options.server.RegisterTask<CopyHomeRequest>(
+        requests_, [this](CopyHomeRequest request) { return CopyHome(std::move(request)); });
   }
 
   Task<Result<>> MountDisk(uint32_t disk_index) override { return disks_.at(disk_index)->Mount(); }
@@ -133,6 +141,11 @@ class DiskExtentStore final : public ExtentStore {
   }
 
  private:
+  struct CopyOperation {
+    const CopyHomeRequest& request;
+    CopyHomeResponse response;
+  };
+
   void RequestMaintenance() {
     is_maintenance_requested_ = true;
     if (maintenance_.empty()) maintenance_.Spawn(MaintainSpinningDisks());
@@ -175,8 +188,17 @@ class DiskExtentStore final : public ExtentStore {
                                       request.priority);
     const uint64_t memory_size =
         EstimateReadMemorySize(std::min(data_size, kMaxMessageSize), request.ranges.size());
-    requests_.Spawn(read_admission_.ServeRead(key, memory_size, ReadHome(std::move(request)),
-                                              std::move(reply)));
+    const bool is_paced = request.is_paced;
+    Task<> read =
+        read_admission_.ServeRead(key, memory_size, ReadHome(std::move(request)), std::move(reply));
+    requests_.Spawn(is_paced ? PaceRead(data_size, std::move(read)) : std::move(read));
+  }
+
+  // A read that waits here holds no memory.
+  Task<> PaceRead(uint64_t data_size, Task<> read) {
+    co_await runtime_.clock.SleepUntil(
+        copy_send_rate_.ChargeBytes(std::min(data_size, kMaxMessageSize)));
+    co_await read;
   }
 
   Task<Result<DataResponse>> ReadHome(ReadHomeRequest request) {
@@ -277,14 +299,55 @@ class DiskExtentStore final : public ExtentStore {
                      home.entry.id, home.entry.volume);
   }
 
-  Task<Result<EmptyResponse>> WriteHome(WriteHomeRequest request) {
+  Task<Result<CopyHomeResponse>> CopyHome(CopyHomeRequest request) {
+    Result<> status = ValidateRanges(request.ranges, request.home.run);
+    if (!status) co_return ForwardError(status);
+    const auto is_unordered = [](ByteRange first, ByteRange next) {
+      return first.end() > next.offset;
+    };
+    if (request.ranges.empty() || std::ranges::count(request.ranges, 0, &ByteRange::length) > 0 ||
+        std::ranges::adjacent_find(request.ranges, is_unordered) != request.ranges.end()) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "ranges must be nonempty, sorted and disjoint");
+    }
+    CopyOperation copy{request};
+    const Result<EmptyResponse> written = co_await WriteHome(
+        {.header = request.header, .home = request.home, .sequence = request.sequence}, &copy);
+    if (!written) co_return ForwardError(written);
+    co_return copy.response;
+  }
+
+  Task<Result<>> ApplyCopy(ChecksummedDevice& device, LocalHome& home, CopyOperation& copy,
+                           DataAccess access) {
+    const ManagerHeader header = copy.request.header;
+    const auto write_pieces = [&](std::vector<WritePiece> pieces) {
+      return WriteOwnedPieces(device, home, header, std::move(pieces), access);
+    };
+    const auto is_superseded = [&] {
+      return home.is_dropped || !fence_.IsAdmitted(header) ||
+             home.last_accepted_write != std::pair(header.epoch, copy.request.sequence);
+    };
+    HomeCopy transfer({runtime_, copy.request, copy_receive_rate_, write_pieces, is_superseded});
+    const Result<CopyHomeResponse> response = co_await transfer.CopyRanges();
+    if (!response) co_return ForwardError(response);
+    copy.response = *response;
+    co_return {};
+  }
+
+  Task<Result<>> WriteOwnedPieces(ChecksummedDevice& device, LocalHome& home, ManagerHeader header,
+                                  std::vector<WritePiece> pieces, DataAccess access) {
+    co_return co_await WritePieces(device, home, header, pieces, access);
+  }
+
+  // `copy` supplies further pieces.
+  Task<Result<EmptyResponse>> WriteHome(WriteHomeRequest request, CopyOperation* copy = nullptr) {
     Result<> status = ValidateReference(request.home);
     if (status) status = ValidateRanges(request.pieces, request.home.run);
     if (status) status = ValidateRanges(request.zero_ranges, request.home.run);
     if (!status) co_return ForwardError(status);
     HomeDisk& disk = *disks_[request.home.disk_index];
     const uint64_t memory_size =
-        request.GetDataSize() +
+        (copy != nullptr ? HomeCopy::kMaxMemorySize : request.GetDataSize()) +
         (disk.is_mounted()
              ? disk.data().GetWriteBufferSize(request.pieces.size() + request.zero_ranges.size())
              : 0);
@@ -308,7 +371,7 @@ class DiskExtentStore final : public ExtentStore {
                           request.sequence, (*home)->last_accepted_write.second);
     }
     (*home)->last_accepted_write = position;
-    status = co_await ApplyWrite(disk, **home, request);
+    status = co_await ApplyWrite(disk, **home, request, copy);
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     // The manager retries kLimitExceeded without a bound, but this limit can need its repair.
     if (HasError(status, ErrorCode::kLimitExceeded)) status.error().code = ErrorCode::kConflict;
@@ -316,7 +379,8 @@ class DiskExtentStore final : public ExtentStore {
     co_return EmptyResponse();
   }
 
-  Task<Result<>> ApplyWrite(HomeDisk& disk, LocalHome& home, WriteHomeRequest& request) {
+  Task<Result<>> ApplyWrite(HomeDisk& disk, LocalHome& home, WriteHomeRequest& request,
+                            CopyOperation* copy) {
     const Semaphore::Permit permit = co_await home.write_lock.Acquire();
     // The manager has given this request up, and its retries must not queue behind it.
     if (const auto [epoch, sequence] = home.last_accepted_write;
@@ -336,6 +400,7 @@ class DiskExtentStore final : public ExtentStore {
     if (status) {
       status = co_await WritePieces(disk.data(), home, request.header, request.pieces, access);
     }
+    if (status && copy != nullptr) status = co_await ApplyCopy(disk.data(), home, *copy, access);
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
     // A copy skips the units of a damaged page, because they are listed as written.
@@ -409,11 +474,14 @@ class DiskExtentStore final : public ExtentStore {
     co_return {};
   }
 
+  Runtime& runtime_;
   EpochFence& fence_;
   const Clock& clock_;
   const Clock& model_clock_;
   Probes& probes_;
   ReadAdmission read_admission_;
+  RateLimiter copy_send_rate_;
+  RateLimiter copy_receive_rate_;
   std::vector<std::unique_ptr<HomeDisk>> disks_;
   std::vector<std::unique_ptr<Scrubber>> scrubbers_;
   bool is_maintenance_requested_ = false;

@@ -46,7 +46,8 @@ struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_
 
   std::pair<Epoch, uint64_t> last_accepted_write;  // Its epoch and sequence.
   Semaphore write_lock{1};
-  // The device write in progress: its epoch, and a volume range that contains it.
+  // The device writes in progress: their epoch, and a volume range that contains them.
+  uint32_t active_write_count = 0;
   Epoch active_write_epoch = 0;
   ByteRange active_write_range;
   WaitQueue active_write_completed;

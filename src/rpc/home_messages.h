@@ -51,6 +51,7 @@ struct ReadHomeRequest {
   absl::InlinedVector<ByteRange, 1> ranges;
   // A read that is still queued for the disk after this time is dropped.
   Duration timeout = std::chrono::hours(1);
+  bool is_paced = false;  // It counts toward node.max_copy_mib_per_second.
 };
 
 struct FindHomeDamageResponse {

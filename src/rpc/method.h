@@ -37,10 +37,11 @@ enum class Method : uint8_t {
   kTruncateLog = 27,
   kReleaseLog = 28,
 
-  // Manager to extent store: rpc/home_messages.h.
+  // Manager to extent store: rpc/home_messages.h and rpc/copy_messages.h.
   kReadHome = 40,
   kWriteHome = 41,
   kFindHomeDamage = 42,
+  kCopyHome = 43,
   kReportHomeDamage = 45,
   kListHomeData = 46,
 

@@ -16,6 +16,7 @@ struct NodeConfig {
   Duration heartbeat_interval = 500ms;
   Duration garbage_collection_interval = 10min;
   Duration scrub_period = 30 * 24h;
+  double max_copy_mib_per_second = 1000;  // 84% of 10 Gbit/s.
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitCount("node.disk_count", disk_count, {1, 64}, "Disks in a server.");
@@ -39,6 +40,9 @@ struct NodeConfig {
     visitor.VisitDuration(
         "node.scrub_period_seconds", scrub_period, {0s, 365 * 24h},
         "Time in which every copy of the data is verified. 0 disables scrubbing.");
+    visitor.VisitNumber("node.max_copy_mib_per_second", max_copy_mib_per_second, {0, 1e6},
+                        "Rate at which a node sends, and at which it receives, the data of repairs "
+                        "and migrations. Keep it below that of its link. 0 disables the limit.");
   }
 };
 

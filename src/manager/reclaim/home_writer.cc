@@ -217,6 +217,11 @@ CallTimeout HomeWriter::GetTimeout() const {
 Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
   const Result<> sent = co_await SendBatch(std::move(batch), new_watermark);
   if (!sent) co_return sent;
+  co_return co_await AwaitSentBatch();
+}
+
+Task<Result<>> HomeWriter::AwaitSentBatch() {
+  if (!call_) co_return {};
   const Result<> written = co_await AwaitResponse();
   has_failed_write_ = !written;
   co_return written;
@@ -246,9 +251,7 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
 
 Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
   // A retry of the request in flight must not complete the home.
-  if (call_) {
-    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
-  }
+  if (const Result<> written = co_await AwaitSentBatch(); !written) co_return written;
   for (const ByteRange absent : GetHome().FindAbsentRanges(run_.range())) {
     if (!copied_ranges_.Contains(absent)) omitted_range_ = omitted_range_.value_or(absent);
   }
@@ -269,11 +272,7 @@ Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new
   charge_.SetSize(sent_batch_.data_size() + batch.data_size());
   Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(batch, new_watermark);
   if (!pieces) co_return ForwardError(pieces);
-  if (call_) {
-    const Result<> written = co_await AwaitResponse();
-    has_failed_write_ = !written;
-    if (!written) co_return written;
-  }
+  if (const Result<> written = co_await AwaitSentBatch(); !written) co_return written;
   sent_batch_ = std::move(batch);
   sent_watermark_ = new_watermark;
   SendRequest(*std::move(pieces));

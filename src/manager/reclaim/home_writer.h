@@ -76,8 +76,13 @@ class HomeWriter {
 
   // As of the construction.
   BootId boot_id() const { return boot_id_; }
+  const HomeReference& reference() const { return reference_; }
   bool is_replacement() const { return reference_.is_replacement; }
   bool has_failed_write() const { return has_failed_write_; }
+  CallTimeout GetTimeout() const;
+  // True if the home was a replacement and has been given up.
+  bool IsInvalidated() const { return reference_.is_replacement && !GetHome().replacement; }
+  bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
   // The first range that WriteRanges has omitted.
   std::optional<ByteRange> omitted_range() const { return omitted_range_; }
   void set_priority(IoPriority priority) { priority_ = priority; }
@@ -102,6 +107,8 @@ class HomeWriter {
 
   // Completes when `batch` is sent. Once has_failed_write(), no other call is allowed.
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
+  // Completes when no batch is in flight.
+  Task<Result<>> AwaitSentBatch();
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
   // Like WriteBatch, for any number of batches. Both lists are sorted, and all ranges are disjoint.
@@ -137,10 +144,6 @@ class HomeWriter {
   std::vector<WritePiece> ListZeroFill(const HomeBatch& batch) const;
   void SendRequest(std::vector<WritePiece> pieces);
   Task<Result<>> AwaitResponse();
-  CallTimeout GetTimeout() const;
-  // True if the home was a replacement and has been given up.
-  bool IsInvalidated() const { return reference_.is_replacement && !GetHome().replacement; }
-  bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;

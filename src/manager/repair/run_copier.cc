@@ -1,6 +1,7 @@
 #include "manager/repair/run_copier.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/byte_ranges.h"
@@ -35,10 +36,11 @@ Task<Result<>> RunCopier::FillHome(size_t run_index, HomeWriter& writer) {
   // A range that is written later holds only versions above that of this pass, and zeros.
   run.BeginPass(writer.GetHome(), runs_.committed_version(), volume_.model_clock().GetTime());
   writer.GetHome().copied_size = 0;
+  DirectCopy direct(copies_, run, writer);
   Result<> deferred_status;
   for (uint64_t offset = run.range().offset; offset < run.range().end();) {
     ByteRange window = MakeRange(offset, GetListWindow(run, offset).end());
-    Result<> status = co_await CopyWindow(run_index, writer, window);
+    Result<> status = co_await CopyWindow(run_index, writer, direct, window);
     offset = window.end();
     if (status && is_replacement &&
         (offset == run.range().end() || reclaimer_.IsPassDue(run, writer.GetHome()))) {
@@ -71,7 +73,8 @@ Task<Result<>> RunCopier::FillReplacement(size_t run_index, HomeId home_id) {
   co_return co_await FillHome(run_index, writer);
 }
 
-Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, ByteRange& window) {
+Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, DirectCopy& direct,
+                                     ByteRange& window) {
   if (!runs_.IsDesired(run_index, writer.GetHome()) ||
       FindHomeToCatchUp(runs_[run_index]) != nullptr) {
     co_return MakeChangedHomesError();
@@ -82,25 +85,20 @@ Task<Result<>> RunCopier::CopyWindow(size_t run_index, HomeWriter& writer, ByteR
     if (!valid) co_return ForwardError(valid);
     ranges = valid->FindMissingUnits(ranges);
   }
-  const Result<> sent = co_await CopyInSteps(runs_[run_index], writer, window, ranges);
+  const Result<> sent = co_await CopyInSteps(runs_[run_index], writer, direct, window, ranges);
   if (sent) writer.CountCopiedRange(window);
   co_return sent;
 }
 
-Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange& window,
-                                      std::span<const ByteRange> ranges) {
+Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, DirectCopy& direct,
+                                      ByteRange& window, std::span<const ByteRange> ranges) {
   const RangeSet all_ranges({ranges.begin(), ranges.end()});
   // `ranges` lacks the later writes to unwritten space, also in the rest of `window`.
   const ByteRange listed_range = MakeRange(run.range().offset, window.end());
   TimePoint next_advance_time;
   const TimePoint pass_time = volume_.model_clock().GetTime() + kMaxPassDelay;
   for (uint64_t offset = ranges.empty() ? 0 : ranges.front().offset; offset < all_ranges.end();) {
-    const ByteRange step = GetAlignedPrefix(MakeRange(offset, all_ranges.end()), kCopyStepSize);
-    offset = step.end();
-    const RangeSet::Ranges parts = all_ranges.FindPresent(step);
-    Result<> status = co_await writer.WriteRanges(
-        {parts.data(), parts.size()}, {},
-        writer.is_replacement() ? DamageHandling::kOmitUnits : DamageHandling::kFail);
+    Result<> status = co_await CopyStep(writer, direct, all_ranges, offset);
     if (status && writer.is_replacement()) {
       if (volume_.model_clock().GetTime() < pass_time ||
           !reclaimer_.IsPassDue(run, writer.GetHome())) {
@@ -121,6 +119,19 @@ Task<Result<>> RunCopier::CopyInSteps(Run& run, HomeWriter& writer, ByteRange& w
     if (!status) co_return status;
   }
   co_return {};
+}
+
+Task<Result<>> RunCopier::CopyStep(HomeWriter& writer, DirectCopy& direct, const RangeSet& ranges,
+                                   uint64_t& offset) {
+  const Result<uint64_t> end_offset = co_await direct.CopyPrefix(ranges, offset);
+  if (!end_offset) co_return ForwardError(end_offset);
+  if (std::exchange(offset, *end_offset) != *end_offset) co_return {};
+  const ByteRange step = GetAlignedPrefix(MakeRange(offset, ranges.end()), kCopyStepSize);
+  offset = step.end();
+  const RangeSet::Ranges parts = ranges.FindPresent(step);
+  co_return co_await writer.WriteRanges(
+      {parts.data(), parts.size()}, {},
+      writer.is_replacement() ? DamageHandling::kOmitUnits : DamageHandling::kFail);
 }
 
 const Home* RunCopier::FindHomeToCatchUp(const Run& run) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/reclaim/reclaimer.h"
+#include "manager/repair/direct_copy.h"
 
 namespace spindown::manager {
 
@@ -26,10 +27,14 @@ class RunCopier {
   // suspends.
   Task<Home*> AwaitIdleHome(Run& run, HomeId home_id);
   // Shortens `window` if it stops early, because a replacement has waited too long for its pass.
-  Task<Result<>> CopyWindow(size_t run_index, HomeWriter& writer, ByteRange& window);
+  Task<Result<>> CopyWindow(size_t run_index, HomeWriter& writer, DirectCopy& direct,
+                            ByteRange& window);
   // Between its steps, a home that is no replacement releases the records that it pins.
-  Task<Result<>> CopyInSteps(Run& run, HomeWriter& writer, ByteRange& window,
+  Task<Result<>> CopyInSteps(Run& run, HomeWriter& writer, DirectCopy& direct, ByteRange& window,
                              std::span<const ByteRange> ranges);
+  // Writes the parts of `ranges` from `offset`, and advances that.
+  static Task<Result<>> CopyStep(HomeWriter& writer, DirectCopy& direct, const RangeSet& ranges,
+                                 uint64_t& offset);
   static Task<Result<>> CopyChangedRanges(const Run& run, HomeWriter& writer,
                                           HomeWriter& replacement);
 

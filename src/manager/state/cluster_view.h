@@ -79,6 +79,8 @@ class ClusterView {
   const FailureDomainMap& domains() const { return domains_; }
   // Empty for an unknown node.
   std::string_view GetRack(NodeId node) const;
+  // Requires a node that has run.
+  std::string_view GetAddress(NodeId node) const { return nodes_[node].address; }
   // False if the nodes share a rack, unless the controller has permitted that.
   bool CanFormLogPair(NodeId first, NodeId second) const;
   // The capacity of the smallest log. Records are sized for it, so that they fit in every log.

@@ -10,7 +10,7 @@
 #include "manager/state/cluster_view.h"
 #include "manager/state/io_tuning.h"
 #include "manager/state/node_record_cache.h"
-#include "manager/state/rate_limiter.h"
+#include "runtime/rate_limiter.h"
 #include "runtime/semaphore.h"
 
 namespace spindown::manager {

@@ -122,7 +122,7 @@ TEST_F(PlacementTest, LostDiskIsReplacedWithinItsServer) {
 TEST_F(PlacementTest, HomesOfALostServerAreRebuiltOnSeveralDisks) {
   StartCluster(4, 12);
   const VolumeId volume = CreateVolume(700 * kGiB);
-  for (const auto& [gear, expected_disk_count] : {std::pair(0, 4), std::pair(1, 12)}) {
+  for (const auto& [gear, expected_disk_count] : {std::pair(0, 8), std::pair(1, 12)}) {
     const std::set<DiskId> lost_disks = ListDisks(volume, gear);
     cluster_.nodes.at(lost_disks.begin()->node).power_state = NodePowerState::kFailed;
     ApplyMoves({lost_disks.begin(), lost_disks.end()});

@@ -12,8 +12,8 @@ namespace spindown {
 namespace {
 
 constexpr uint64_t kRunsPerDisk = 32;
-// A manager copies one run at a time to each disk.
-constexpr size_t kRepairStripeWidth = 4;
+// A manager copies one run at a time to each disk, and this many disks fill a server's link.
+constexpr size_t kRepairStripeWidth = 8;
 
 // A tiny disk must not shorten the runs so far that the other disks reach their count of homes.
 uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& cluster) {

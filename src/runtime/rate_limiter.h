@@ -6,7 +6,7 @@
 #include "runtime/clock.h"
 #include "runtime/task.h"
 
-namespace spindown::manager {
+namespace spindown {
 
 // Spaces out the transfers of several coroutines. Idle time gives no credit for a later burst.
 class RateLimiter {
@@ -33,4 +33,4 @@ class RateLimiter {
   TimePoint next_time_;
 };
 
-}  // namespace spindown::manager
+}  // namespace spindown
