@@ -148,14 +148,19 @@ TEST_P(GroupPipelineTest, GroupBeyondTheReservationIsNotRevivedByALaterBoot) {
   config_.logger.max_group_commit_size = kMaxGroupSize;
   UseLog(32 * kGiB, 4 * kKiB);
   AppendRange(1, 0, 1);
-  node_->device.HoldWrites();
-  for (uint64_t first_index = 1; first_index < 13; first_index += 4) {
-    AppendLogRequest request = MakeAppend(1, first_index, 4);
+  const auto make_large_append = [&](uint64_t first_index, uint64_t count) {
+    AppendLogRequest request = MakeAppend(1, first_index, count);
     for (LogRecord& record : request.records) {
       record.range.length = 1000 * kKiB;
       record.data = Payload::FromZeros(record.range.length);
     }
-    StartAppend(std::move(request));
+    return request;
+  };
+  // The reservation then ends at 35.3 MiB, and the next three groups at 31.4, 35.3 and 39.2 MiB.
+  for (uint64_t index = 1; index < 29; ++index) ASSERT_TRUE(RunAppend(make_large_append(index, 1)));
+  node_->device.HoldWrites();
+  for (uint64_t first_index = 29; first_index < 41; first_index += 4) {
+    StartAppend(make_large_append(first_index, 4));
     world_.RunFor(50ms);
   }
   EXPECT_EQ(held_writes().size(), 2);
