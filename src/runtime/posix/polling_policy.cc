@@ -12,9 +12,10 @@ constexpr Duration kMaxReceiverCallInterval = 25us;
 constexpr Duration kMaxWholePathCallInterval = 10us;
 constexpr uint32_t kMaxLowConcurrency = 6;
 // The wakeups on the path of a call are a small part of a longer one, which waits for a disk.
-constexpr Duration kMaxMeanCallDuration = 2500us;
+constexpr Duration kMaxShortCallDuration = 2500us;
+constexpr uint32_t kCallsPerToleratedLongCall = 8;
 // An originator that waits for calls for less than this fraction of the time sets its own rate.
-constexpr int kMinBusyTimeDivisor = 4;
+constexpr int kMinBusyTimeDivisor = 8;
 constexpr uint32_t kToleratedTimeoutCount = 4;
 constexpr uint32_t kWaitsPerToleratedTimeout = 16;
 constexpr Duration kMaxBackoff = 32 * kWindow;
@@ -29,7 +30,7 @@ TimePoint GetNextMultiple(TimePoint time, Duration period) {
 
 bool PollingPolicy::Window::IsLimitedByWakeups(Duration elapsed) const {
   return 2 * concurrent_outgoing_count <= outgoing_count &&
-         total_call_duration <= ended_count * kMaxMeanCallDuration &&
+         long_call_count * kCallsPerToleratedLongCall <= outgoing_count &&
          total_call_duration >= elapsed / kMinBusyTimeDivisor;
 }
 
@@ -65,7 +66,7 @@ void PollingPolicy::BeginOutgoingCall() {
 
 void PollingPolicy::EndOutgoingCall(Duration duration) {
   --concurrency_;
-  ++window_.ended_count;
+  if (duration > kMaxShortCallDuration) ++window_.long_call_count;
   window_.total_call_duration += duration;
 }
 

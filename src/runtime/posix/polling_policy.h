@@ -40,7 +40,7 @@ class PollingPolicy {
     uint32_t timeout_count = 0;
     uint32_t outgoing_count = 0;
     uint32_t concurrent_outgoing_count = 0;
-    uint32_t ended_count = 0;
+    uint32_t long_call_count = 0;
     Duration total_call_duration{};  // Of the outgoing calls that have ended.
     uint32_t incoming_count = 0;
     uint32_t advised_incoming_count = 0;

@@ -55,6 +55,14 @@ TEST_F(PollingPolicyTest, ShortCallsPollOnlyIfTheyLimitTheRate) {
   EXPECT_GT(MeasurePollingShare({120us}), 0.95);
 }
 
+TEST_F(PollingPolicyTest, OneLongCallDoesNotEndPolling) {
+  ASSERT_GT(MeasurePollingShare({100us}), 0.95);
+  policy.BeginOutgoingCall();
+  policy.EndOutgoingCall(10s);
+  policy.BeginWait(now + 20ms);
+  EXPECT_EQ(policy.advice(), PollingAdvice::kWholePath);
+}
+
 TEST_F(PollingPolicyTest, ServerFollowsTheAdviceOfItsCallers) {
   caller_advice = PollingAdvice::kNone;
   EXPECT_EQ(MeasurePollingShare({20us}), 0);
