@@ -466,6 +466,11 @@ paths:
               required: [allow_stale_reads]
               properties:
                 allow_stale_reads: {const: true}
+                discard_snapshots:
+                  type: boolean
+                  description: >-
+                    Also lose the snapshots that the missing log records may have changed.
+                    Without it, the status is 409 and the message names them.
       responses:
         "200":
           description: Success.

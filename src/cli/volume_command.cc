@@ -15,6 +15,7 @@ struct VolumeOptions : ClientOptions, VolumeCreationArguments {
   std::string name;
   std::string size;
   bool allows_stale_reads = false;
+  bool discards_snapshots = false;
   bool is_forced = false;
   std::string client_name;
   std::string snapshot_name;
@@ -90,7 +91,16 @@ void PrintExplanation(const ApiJson& explanation) {
 
 Result<> CreateVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
-  return options.CallAndPrint(MakeVolumeCreationRequest(options.name, size, options), PrintUri);
+  return options.CallAndPrint(
+      MakeVolumeCreationRequest(options.name, size, options), [](const ApiJson& volume) {
+        if (volume.at("replicas") > 2) {
+          fmt::print(stderr,
+                     "Note: a write has two copies in the logs until reclaim has written it to the "
+                     "{} homes, which can take hours.\n",
+                     FormatValue(volume.at("replicas")));
+        }
+        PrintUri(volume);
+      });
 }
 
 Result<> CloneVolume(const VolumeOptions& options) {
@@ -154,7 +164,8 @@ Result<> WakeVolume(const VolumeOptions& options) {
 }
 
 Result<> AcceptLoss(const VolumeOptions& options) {
-  return options.CallAndPrint(MakeLossAcceptanceRequest(options.name, options.allows_stale_reads),
+  return options.CallAndPrint(MakeLossAcceptanceRequest(options.name, options.allows_stale_reads,
+                                                        options.discards_snapshots),
                               PrintVolume);
 }
 
@@ -196,7 +207,10 @@ void AddVolumeCommand(Command root) {
                                 "Create a volume, reserve its size and print its NBD URI.");
   AddSizeOption(create);
   AddClassOption(create, "--class").SetValueName("CLASS");
-  create.command.AddOption("--replicas", create.options.replica_count, "Homes of each extent.")
+  create.command
+      .AddOption("--replicas", create.options.replica_count,
+                 "Homes of each extent. A write has two copies in the logs until it is reclaimed, "
+                 "also with three homes.")
       .RequireRange(2, 3);
   create.command.AddFlag("--preallocate", create.options.should_preallocate,
                          "Allocate every extent, so that every read reaches a disk.");
@@ -237,6 +251,10 @@ void AddVolumeCommand(Command root) {
       .AddFlag("--allow-stale-reads", accept_loss.options.allows_stale_reads,
                "Confirm that any sector may return the data from before the lost writes.")
       .Require();
+  accept_loss.command.AddFlag(
+      "--discard-snapshots", accept_loss.options.discards_snapshots,
+      "Also lose the snapshots that the missing log records may have changed. Without this flag, "
+      "the command names them and fails. It always keeps the others.");
   AddClientArgument(
       AddNamedCommand(group, "grant", GrantAccess, "Allow a TLS client to open a volume."));
   AddClientArgument(

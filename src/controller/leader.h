@@ -101,7 +101,8 @@ class Leader {
   // Lets the volume recover without its lost log records, and completes when it serves. After a
   // cancellation it gives up nothing more.
   Future<Result<>> AcceptVolumeLoss(VolumeId volume,
-                                    CancellationCheck is_cancelled = IsNeverCancelled);
+                                    CancellationCheck is_cancelled = IsNeverCancelled,
+                                    bool discards_snapshots = false);
   // Completes when the volume's disks have followed the resulting plan.
   Future<Result<>> SetVolumeSleeping(VolumeId volume, bool should_sleep);
   // The snapshots form one cut. Each has every write that was acknowledged before the call.
@@ -214,7 +215,7 @@ class Leader {
   SettingsService settings_{environment_, store_, events_, planner_};
   PowerLimits limits_;
   LeaderView view_{environment_, cluster_, planner_, limits_};
-  NodeProber prober_{environment_.network(), store_.term()};
+  NodeProber prober_{environment_.clock(), environment_.network(), store_.term()};
   HistoryGate history_{environment_, store_, cluster_, planner_, limits_, settings_};
   DirectivePublisher publisher_{environment_, store_,   cluster_, planner_,
                                 limits_,      history_, prober_};

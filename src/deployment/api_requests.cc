@@ -76,10 +76,12 @@ ApiRequest MakeWakeRequest(const std::string& volume_name) {
   return {"POST", GetVolumeTarget(volume_name) + "/wake"};
 }
 
-ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads) {
+ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads,
+                                     bool discards_snapshots) {
   return {.method = "POST",
           .target = GetVolumeTarget(volume_name) + "/accept-loss",
-          .body = {{"allow_stale_reads", allows_stale_reads}},
+          .body = {{"allow_stale_reads", allows_stale_reads},
+                   {"discard_snapshots", discards_snapshots}},
           .is_idempotent = false};
 }
 

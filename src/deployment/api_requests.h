@@ -33,7 +33,8 @@ ApiRequest MakeLimitRequest(const std::string& volume_name, std::optional<uint64
 ApiRequest MakeFenceRequest(const std::string& volume_name);
 ApiRequest MakeSleepRequest(const std::string& volume_name);
 ApiRequest MakeWakeRequest(const std::string& volume_name);
-ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads);
+ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads,
+                                     bool discards_snapshots = false);
 ApiRequest MakeGrantRequest(const std::string& volume_name, const std::string& client_name);
 ApiRequest MakeRevocationRequest(const std::string& volume_name, const std::string& client_name);
 

@@ -290,8 +290,10 @@ class DiskExtentStore final : public ExtentStore {
         **home, request.range, {request.header.volume});
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     if (!ranges) co_return ForwardError(ranges);
-    co_return ListHomeDataResponse{*std::move(ranges),
-                                   disks_[request.home.disk_index]->data().GetUnitSize()};
+    co_return ListHomeDataResponse{
+        .written_ranges = *std::move(ranges),
+        .unit_size = disks_[request.home.disk_index]->data().GetUnitSize(),
+        .store_version = (*home)->entry.store_version};
   }
 
   static std::unexpected<Error> MakeDroppedError(const LocalHome& home) {
@@ -387,6 +389,10 @@ class DiskExtentStore final : public ExtentStore {
         epoch == request.header.epoch && sequence != request.sequence) {
       co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} was superseded by {}",
                           request.sequence, sequence);
+    }
+    if (request.store_version > home.entry.store_version) {
+      home.entry.store_version = request.store_version;
+      disk.UpdateEntry(home);
     }
     Result<> status;
     if (home.stage == LocalHome::Stage::kReserved) {

@@ -205,6 +205,7 @@ Task<Result<>> HomeDisk::RelabelHome(HomeKey key, HomeKey new_key, Version new_w
     home.entry.volume = new_key.volume;
     home.entry.volume_nonce = new_key.volume_nonce;
     home.entry.id = new_key.id;
+    home.entry.store_version = {};
     home.entry.watermark = home.durable_watermark = new_watermark;
     dropped_keys_.insert(key);
     table().RemoveHome(key);

@@ -9,6 +9,7 @@
 #include "fault_simulation/client_workload.h"
 #include "fault_simulation/convergence.h"
 #include "fault_simulation/fault_injector.h"
+#include "fault_simulation/log_loss_simulation.h"
 #include "fault_simulation/metadata_checker.h"
 #include "fault_simulation/metadata_faults.h"
 #include "fault_simulation/operator_commands.h"
@@ -50,6 +51,7 @@ class FaultSimulation {
   explicit FaultSimulation(uint64_t seed) : seed_(seed), context_(seed) {}
 
   const Clock& clock() const { return context_.clock; }
+  bool has_snapshots() const { return context_.scenario.has_snapshots; }
 
   SeedResult Run() {
     spdlog::info("{}", DescribeScenario(context_.scenario));
@@ -199,6 +201,24 @@ class FaultSimulation {
   TaskScope commands_;
 };
 
+// Runs on a second cluster with the scenario of `result.seed`, and adds its outcome to `result`.
+void RunLogLoss(TraceSink& sink, SeedResult& result) {
+  SimulationContext context(result.seed);
+  const absl::Cleanup clock_restorer =
+      [&sink, previous = std::exchange(sink.clock, &context.clock)] { sink.clock = previous; };
+  spdlog::info("start of the loss of a log pair");
+  TaskScope scope;
+  scope.Spawn(SimulateLogLoss(context));
+  const auto has_ended = [&] { return scope.empty() || !context.violation.empty(); };
+  if (!context.world.RunUntil(has_ended, 4 * kPhaseTimeout)) {
+    context.ReportViolation("convergence: timeout in the loss of a log pair");
+  }
+  result.violation = context.violation;
+  for (const auto& [name, count] : context.world.probes().hit_counts()) {
+    if (std::ranges::count(result.hit_probes, name) == 0) result.hit_probes.emplace_back(name);
+  }
+}
+
 }  // namespace
 
 SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
@@ -211,6 +231,7 @@ SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
   FaultSimulation simulation(seed);
   sink->clock = &simulation.clock();
   SeedResult result = simulation.Run();
+  if (simulation.has_snapshots() && result.violation.empty()) RunLogLoss(*sink, result);
   if (Random random(~seed);
       result.violation.empty() && random.DrawBernoulli(kOverloadProbability)) {
     OverloadSimulation overload(random());

@@ -13,6 +13,14 @@ constexpr Duration kRequestTimeout = 15min;
 
 }  // namespace
 
+SectorValues ListSectorValues(const Payload& data) {
+  SectorValues values;
+  for (const ValueRun run : IdentifySectors(0, data)) {
+    values.insert(values.end(), run.length / kSectorSize, run.value);
+  }
+  return values;
+}
+
 bool RetryingClient::Exists(const ExportName& name) {
   return std::ranges::any_of(
       context_.ListMetadata<VolumeRecord>(), [&](const VolumeRecord& record) {
@@ -49,11 +57,7 @@ Task<SessionRequest::Response> RetryingClient::Call(ExportName name, SessionRequ
 
 Task<SectorValues> RetryingClient::ReadSectors(ExportName name, uint64_t size) {
   const SessionRequest::Response response = co_await Call(std::move(name), {.range = {0, size}});
-  SectorValues values;
-  for (const ValueRun run : IdentifySectors(0, response.data)) {
-    values.insert(values.end(), run.length / kSectorSize, run.value);
-  }
-  co_return values;
+  co_return ListSectorValues(response.data);
 }
 
 Task<> RetryingClient::CheckChanges(ExportName name, SectorValues contents,

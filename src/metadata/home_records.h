@@ -30,10 +30,11 @@ struct HomeEntry {
   bool is_preallocated = false;
   ScrubProgress scrub;
   bool is_incomplete = false;  // See HomeReference::is_replacement.
+  Version store_version;       // The highest WriteHomeRequest::store_version.
 
   HomeKey GetKey() const { return {volume, volume_nonce, id}; }
   // An upper bound for any values.
-  uint64_t GetMaxEncodedSize() const { return 128 + (24 * fragments.size()); }
+  uint64_t GetMaxEncodedSize() const { return 144 + (24 * fragments.size()); }
 };
 
 // The sectors of a unit that its checksum omits, one bit for each.

@@ -70,6 +70,16 @@ struct StreamCopies {
   uint64_t record_count = 0;                  // Committed and not truncated.
 };
 
+// One home of a stored run, as its manager knows it.
+struct HomeReport {
+  HomeId id = 0;
+  uint32_t run_index = 0;
+  DiskId disk;
+  BootId verified_boot_id = 0;  // 0 if it is damaged or given up, and that is not stored yet.
+  bool is_intact = false;       // Readable and undamaged, both in memory and as stored.
+  bool is_leaving = false;
+};
+
 enum class ManagerPhase : uint8_t {
   kRecovering,
   kServing,
@@ -83,6 +93,9 @@ struct SnapshotReport {
   Version loss_version;      // See VolumeState::snapshot_loss_version.
   uint64_t completed_revert_id = 0;
   std::optional<uint64_t> uncopied_size;  // Of a clone.
+  std::vector<Version> lost_snapshots;    // See VolumeState.
+  // Sorted. The recovery waits until VolumeRecord::abandoned_snapshots has these versions.
+  std::vector<Version> unproven_snapshots;
 };
 
 struct VolumeReport {
@@ -121,6 +134,7 @@ struct VolumeReport {
   std::vector<uint32_t> run_read_counts;
   uint64_t allocated_size = 0;  // Without snapshots.
   SnapshotReport snapshots;
+  std::vector<HomeReport> homes;  // Sorted by ID. Empty until the manager has stored runs.
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,
@@ -205,6 +219,15 @@ struct ControlVersion {
   auto operator<=>(const ControlVersion&) const = default;
 };
 
+// A reading of the leader's clock, which numbers its messages. A node returns the highest that it
+// has received with each report, and so proves that the report is newer. No other clock is
+// compared.
+struct LeaderTime {
+  uint64_t term = 0;
+  Duration time{};
+  auto operator<=>(const LeaderTime&) const = default;
+};
+
 struct HeartbeatResponse {
   ControlVersion version;
   std::vector<NodeView> changed_nodes;     // Since `known_version`; all of them in a new term.
@@ -217,6 +240,7 @@ struct HeartbeatResponse {
   // Unset until the nodes have confirmed the history of the metadata store.
   std::optional<TermPosition> position;
   std::string refusal;  // If not empty, the node must exit: the store was rolled back or restored.
+  LeaderTime send_time;
 };
 
 struct MemoryReport {
@@ -249,6 +273,7 @@ struct HeartbeatRequest {
   std::optional<TermPosition> position;       // The last one that the node received in this boot.
   int64_t unlisted_revision = 0;              // Of the node's UnlistedDataRecord.
   uint64_t restore_generation = 0;            // Of the store in which this boot registered.
+  LeaderTime report_time;  // `report` describes all volumes of the node after this time.
 };
 
 // From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent
@@ -259,6 +284,7 @@ struct RequestHeartbeatRequest {
 
   uint64_t term = 0;
   std::string leader_address;
+  LeaderTime send_time;
 };
 
 struct ProbeLeaderResponse {

@@ -74,6 +74,7 @@ struct ListHomeDataResponse {
   std::vector<ByteRange> written_ranges;  // In offset order.
   uint64_t unit_size = 0;
   Reserved<bool> rejects_unwritten_reads;
+  Version store_version;  // The highest of any WriteHomeRequest whose data the home can return.
 };
 
 // Returns the parts of `range` that may hold data. The others read as zeros. It reads no data.
@@ -108,6 +109,9 @@ struct WriteHomeRequest {
   std::optional<Version> new_watermark;
   // Together with `new_watermark`. A replacement gets kConflict until it has reported its damage.
   bool completes_home = false;
+  // The records of the volume's snapshot store up to this version preserve every unit that the
+  // request overwrites. It becomes durable no later than any data of the request.
+  Version store_version;
 
   uint64_t GetDataSize() const {
     uint64_t size = 0;

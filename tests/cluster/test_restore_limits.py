@@ -41,6 +41,8 @@ def test_intact_logs_survive_a_restore_without_the_journals_of_both_loggers(star
 def test_accept_loss_keeps_the_intact_logs_of_loggers_without_journals(start_cluster):
     cluster = start_cluster(nodes=5, policy="offload")
     cluster.create_volume("share")
+    cluster.connect("share").pwrite(b"o" * len(DATA), 0)
+    cluster.run("snapshot", "create", "share@monday")
     logger_names = write_to_logs(cluster)
     destroy_etcd(cluster)
 
@@ -48,6 +50,7 @@ def test_accept_loss_keeps_the_intact_logs_of_loggers_without_journals(start_clu
     cluster.run("cluster", "up", exit_code=1)
     cluster.run("volume", "accept-loss", "share", "--allow-stale-reads")
     assert cluster.connect("share").pread(len(DATA), 0) == DATA
+    assert cluster.connect("share@monday").pread(len(DATA), 0) == b"o" * len(DATA)
 
 
 def test_cold_start_waits_for_the_only_nodes_that_know_of_a_rollback(start_cluster, tmp_path):

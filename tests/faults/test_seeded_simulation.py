@@ -25,7 +25,6 @@ RARE_PROBES = {
     "manager.read_bisected",
     "manager.read_without_copy",
     "manager.recovery_dropped_record",
-    "manager.stream_abandoned",
     "node.outdated_heartbeat_response",
     "snapshot.unlogged_entries_flushed",
 }

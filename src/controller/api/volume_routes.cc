@@ -219,15 +219,17 @@ Result<Future<Result<>>> FenceVolume(Leader& leader, const ApiCall& call) {
 
 Result<Future<Result<>>> AcceptLoss(Leader& leader, const ApiCall& call) {
   bool allows_stale_reads = false;
+  bool discards_snapshots = false;
   BodyReader reader(call.body);
   reader.ReadRequired("allow_stale_reads", allows_stale_reads);
+  reader.ReadOptional("discard_snapshots", discards_snapshots);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());
   if (!allows_stale_reads) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "allow_stale_reads must be true: the ranges of the lost writes are unknown");
   }
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
-  return leader.AcceptVolumeLoss(volume->id(), call.is_cancelled);
+  return leader.AcceptVolumeLoss(volume->id(), call.is_cancelled, discards_snapshots);
 }
 
 template <bool kShouldSleep>

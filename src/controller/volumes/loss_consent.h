@@ -12,12 +12,13 @@ namespace spindown {
 // the loss. An ID from an earlier command or epoch is therefore removed, and then added again.
 class LossConsent {
  public:
-  explicit LossConsent(const ClusterState& cluster);
+  LossConsent(const ClusterState& cluster, bool discards_snapshots);
 
   // True if the manager has applied the current record, and waits for a change of it.
   bool IsUpdateDue(const VolumeEntry& volume) const;
   // Makes that change in `record`. Returns true if it abandons copies, and false if it only removes
-  // obsolete IDs. Fails with kConflict if a reported loss may be later than the request.
+  // obsolete IDs. Fails with kConflict if a reported loss may be later than the request, or
+  // would cost snapshots without `discards_snapshots`.
   Result<bool> UpdateRecord(const VolumeEntry& volume, VolumeRecord& record);
 
  private:
@@ -25,6 +26,7 @@ class LossConsent {
 
   const ClusterState& cluster_;
   std::map<NodeId, NodeRecord> nodes_at_request_;
+  bool discards_snapshots_;
   Epoch updated_epoch_ = 0;
 };
 

@@ -8,8 +8,11 @@
 namespace spindown {
 
 bool IsSnapshotLost(const VolumeEntry& volume, const Snapshot& snapshot) {
-  return snapshot.version < std::max(volume.observation.report.snapshots.loss_version,
-                                     volume.observation.state.snapshot_loss_version);
+  const SnapshotReport& report = volume.observation.report.snapshots;
+  const VolumeState& state = volume.observation.state;
+  return snapshot.version < std::max(report.loss_version, state.snapshot_loss_version) ||
+         std::ranges::binary_search(report.lost_snapshots, snapshot.version) ||
+         std::ranges::binary_search(state.lost_snapshots, snapshot.version);
 }
 
 Result<SnapshotEntry> FindSnapshot(const ClusterState& cluster, const SnapshotName& name) {

@@ -48,10 +48,11 @@ class VolumeService {
   // Fails with kConflict if the condition does not hold or, unless forced, the volume has a
   // snapshot.
   Task<Result<>> DeleteVolume(VolumeId id, DeletionOptions options);
-  Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled);
+  Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled, bool discards_snapshots);
 
  private:
-  Task<Result<>> AbandonUntilServing(VolumeId id, CancellationCheck is_cancelled);
+  Task<Result<>> AbandonUntilServing(VolumeId id, LossConsent consent,
+                                     CancellationCheck is_cancelled);
   Task<Result<>> AbandonLostCopies(VolumeId id, LossConsent& consent,
                                    const CancellationCheck& is_cancelled);
   static bool HasConsent(const VolumeEntry& volume);

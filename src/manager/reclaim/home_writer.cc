@@ -476,7 +476,8 @@ void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
                                             .pieces = std::move(pieces),
                                             .zero_ranges = sent_batch_.zero_ranges_,
                                             .new_watermark = sent_watermark_,
-                                            .completes_home = completes_home_},
+                                            .completes_home = completes_home_,
+                                            .store_version = runs_.GetStoreVersion()},
                            GetTimeout());
 }
 

@@ -22,9 +22,9 @@ bool NeedsSelection(const Run& run) {
   return std::ranges::count_if(run.homes(), &Home::HasData) > 1;
 }
 
-// Returns null if `run` needs no selection, or if no home of it can be confirmed.
-const Home* FindNewestHome(const Run& run) {
-  if (!NeedsSelection(run)) return nullptr;
+// Returns null if no home of `run` needs a confirmation, or can give one.
+const Home* FindNewestHome(const RunTable& runs, const Run& run) {
+  if (!NeedsSelection(run) && runs.snapshot_versions().empty()) return nullptr;
   const Home& newest = *std::ranges::max_element(run.homes(), {}, RankHome);
   return newest.is_readable && !newest.IsOutdated() && !newest.status->is_removed ? &newest
                                                                                   : nullptr;
@@ -43,12 +43,13 @@ bool AwaitsConsent(const VolumeRecord& record, const Run& run) {
 }
 
 Task<> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const Home& home,
-                        const Home*& confirmed_home) {
+                        KeptHome& kept) {
+  const ListHomeDataRequest request{.home = run.MakeReference(home),
+                                    .range = {run.range().offset, kSectorSize}};
   const auto response =
-      co_await volume.CallNode(*home.status, home.status->boot_id,
-                               ReadHomeRequest{.home = run.MakeReference(home)}, kReadTimeout);
+      co_await volume.CallNode(*home.status, home.status->boot_id, request, kReadTimeout);
   if (response) {
-    confirmed_home = &home;
+    kept = {&home, response->store_version};
   } else if (HasError(response, ErrorCode::kStaleHome)) {
     runs.MarkOutdated(*run.FindHome(home.id));            // No log has what the other homes lack.
   } else if (!HasError(response, ErrorCode::kTimeout)) {  // As while the disk spins up.
@@ -57,22 +58,24 @@ Task<> ConfirmWatermark(VolumeContext& volume, RunTable& runs, Run& run, const H
 }
 
 // Until the recovery starts the repair, no home is added, removed or moved.
-Task<bool> ConfirmNewestHomes(VolumeContext& volume, RunTable& runs) {
-  std::vector<const Home*> confirmed_homes(runs.size());
+Task<bool> ConfirmNewestHomes(VolumeContext& volume, RunTable& runs,
+                              std::vector<KeptHome>& kept_homes) {
+  kept_homes.assign(runs.size(), {});
   TaskScope confirmations;
-  for (size_t index = 0; index < confirmed_homes.size(); ++index) {
-    if (const Home* const newest = FindNewestHome(runs[index])) {
-      confirmations.Spawn(
-          ConfirmWatermark(volume, runs, runs[index], *newest, confirmed_homes[index]));
+  for (size_t index = 0; index < kept_homes.size(); ++index) {
+    if (const Home* const newest = FindNewestHome(runs, runs[index])) {
+      confirmations.Spawn(ConfirmWatermark(volume, runs, runs[index], *newest, kept_homes[index]));
     }
   }
   co_await confirmations.Join();
-  co_return std::ranges::equal(runs, confirmed_homes, {}, FindNewestHome);
+  co_return std::ranges::equal(runs, kept_homes, [&](const Run& run, const KeptHome& kept) {
+    return FindNewestHome(runs, run) == kept.home;
+  });
 }
 
 void InvalidateOtherHomes(RunTable& runs, Run& run) {
   if (!NeedsSelection(run)) return;
-  const Home* const newest = FindNewestHome(run);
+  const Home* const newest = FindNewestHome(runs, run);
   for (Home& home : run.homes()) {
     home.unchanged_ranges.clear();  // They can include the ranges of the lost records.
     if (newest == nullptr ? home.is_readable && home.IsOutdated()
@@ -84,18 +87,20 @@ void InvalidateOtherHomes(RunTable& runs, Run& run) {
 
 }  // namespace
 
-Task<bool> KeepNewestHomes(VolumeContext& volume, RunTable& runs,
-                           std::function<bool()> has_consent) {
+Task<bool> KeepNewestHomes(VolumeContext& volume, RunTable& runs, std::function<bool()> has_consent,
+                           std::function<bool(std::span<const KeptHome>)> accepts_homes) {
+  std::vector<KeptHome> kept_homes;
   for (std::vector<ScopedCount> waits; has_consent();) {
     const std::vector<ScopedCount> previous_waits = std::exchange(waits, {});
     bool is_ready = true;
     for (const Run& run : runs) {
       is_ready &= !AwaitsConsent(volume.record(), run);
-      const Home* const newest = FindNewestHome(run);
+      const Home* const newest = FindNewestHome(runs, run);
       if (newest == nullptr || newest->status->IsAvailable()) continue;
       waits.push_back(volume.waits().BeginWait(WaitReason::kReadSource, newest->disk));
     }
-    if (is_ready && waits.empty() && co_await ConfirmNewestHomes(volume, runs) && has_consent()) {
+    if (is_ready && waits.empty() && co_await ConfirmNewestHomes(volume, runs, kept_homes) &&
+        has_consent() && accepts_homes(kept_homes)) {
       for (Run& run : runs) InvalidateOtherHomes(runs, run);
       co_return true;
     }

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "manager/recovery/home_selection.h"
+#include "manager/recovery/snapshot_proof.h"
 #include "manager/recovery/stream_recovery.h"
 
 namespace spindown::manager {
@@ -100,7 +100,10 @@ Task<> Recovery::RecoverStreams() {
   co_await tasks.Join();
 
   const auto has_consent = [this] { return HasConsent(); };
-  while (!accepted_losses_.empty() && !co_await KeepNewestHomes(volume_, runs_, has_consent)) {
+  const auto accepts_homes = [this](auto kept_homes) { return ProveSnapshots(kept_homes); };
+  while (!accepted_losses_.empty() &&
+         !co_await KeepNewestHomes(volume_, runs_, has_consent, accepts_homes)) {
+    runs_.SetUnprovenSnapshots({});
     for (const auto& [stream_id, loss] : std::exchange(accepted_losses_, {})) {
       Stream* const stream = streams_.FindStream(stream_id);
       if (stream != nullptr) tasks.Spawn(RecoverStream(*stream));
@@ -108,9 +111,8 @@ Task<> Recovery::RecoverStreams() {
     co_await tasks.Join();
   }
   if (accepted_losses_.empty()) co_return;
-  // A missing record may belong to a snapshot, or have preserved one of its units.
-  runs_.MarkSnapshotsLostBelow(Version::Make(volume_.epoch(), 0));
-  runs_.SetSnapshotVersions({});
+  runs_.MarkSnapshotsLost(runs_.unproven_snapshots());
+  runs_.SetUnprovenSnapshots({});
   // This comes last, because it tells later recoveries that the loss is applied.
   for (const auto& [stream_id, loss] : accepted_losses_) {
     Stream* const stream = streams_.FindStream(stream_id);
@@ -130,6 +132,27 @@ bool Recovery::HasConsent() const {
            (std::ranges::binary_search(volume_.record().abandoned_streams, stream_id) &&
             std::ranges::equal(stream->disks, loss.member_boot_ids, {}, &DiskStatus::boot_id));
   });
+}
+
+bool Recovery::ProveSnapshots(std::span<const KeptHome> kept_homes) {
+  if (runs_.snapshot_versions().empty()) {
+    runs_.SetUnprovenSnapshots({});
+    return true;
+  }
+  const bool lacks_indexes = std::ranges::any_of(accepted_losses_, [](const auto& entry) {
+    return !entry.second.missing_indexes.ranges().empty();
+  });
+  SnapshotProof proof(runs_, committer_.stored_state(), lacks_indexes);
+  for (const auto& [stream_id, records] : records_) {
+    for (const Redirect& record : records) {
+      if (runs_.HasRunAt(record.offset)) proof.AddRemainingRecord(record.offset, record.version);
+    }
+  }
+  for (const auto& [key, record] : tail_records_) {
+    proof.AddRemainingRecord(record.range.offset, record.version);
+  }
+  runs_.SetUnprovenSnapshots(proof.ListUnprovenSnapshots(kept_homes));
+  return std::ranges::includes(volume_.record().abandoned_snapshots, runs_.unproven_snapshots());
 }
 
 Task<> Recovery::RecoverStream(Stream& stream) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "manager/recovery/home_selection.h"
 #include "manager/state/state_committer.h"
 #include "manager/write/append_queue.h"
 
@@ -51,6 +52,8 @@ class Recovery final : private CommitListener {
   Task<> RecoverStream(Stream& stream);
   // False once the leader has withdrawn a consent, or a member may have returned with other files.
   bool HasConsent() const;
+  // Updates RunTable::unproven_snapshots(), and returns true if the operator has abandoned those.
+  bool ProveSnapshots(std::span<const KeptHome> kept_homes);
   bool IsObsolete(const Redirect& record) const;
 
   Task<> RelogTails();

@@ -138,7 +138,9 @@ RangeRewrite VolumeSnapshots::PlanRewrite(ByteRange lost_range) const {
 SnapshotReport VolumeSnapshots::BuildReport() const {
   SnapshotReport report{.cut_revision = cuts_.GetRevision(),
                         .loss_version = committer_.stored_state().snapshot_loss_version,
-                        .completed_revert_id = reverter_.completed_id()};
+                        .completed_revert_id = reverter_.completed_id(),
+                        .lost_snapshots = committer_.stored_state().lost_snapshots,
+                        .unproven_snapshots = runs_.unproven_snapshots()};
   if (clone_) report.uncopied_size = clone_->GetRemainingSize();
   store_.AddToReport(report);
   return report;

@@ -82,6 +82,17 @@ class RunTable {
   void MarkSnapshotsLostBelow(Version version) {
     snapshot_loss_version_ = std::max(snapshot_loss_version_, version);
   }
+  // Drops the snapshots of these sorted versions at once. The next commit stores that.
+  void MarkSnapshotsLost(const std::vector<Version>& versions);
+  // Sorted: the snapshots that the recovery can give up only with the operator's consent.
+  const std::vector<Version>& unproven_snapshots() const { return unproven_snapshots_; }
+  void SetUnprovenSnapshots(std::vector<Version> versions);
+  // Returns an upper bound of the versions that have changed the internal runs.
+  Version GetStoreVersion() const;
+  // True once the runs have the records of all earlier epochs.
+  bool HasRecoveredRecords() const {
+    return committed_version_ >= Version::Make(volume_.epoch(), 0);
+  }
   uint64_t preserved_unit_count() const { return preserved_unit_count_; }
   void set_preserved_unit_count(uint64_t count) { preserved_unit_count_ = count; }
 
@@ -135,6 +146,8 @@ class RunTable {
   HomeId next_home_id_ = 1;
   std::vector<Version> snapshot_versions_;
   Version snapshot_loss_version_;
+  std::vector<Version> lost_snapshots_;
+  std::vector<Version> unproven_snapshots_;
   uint64_t preserved_unit_count_ = 0;
 };
 

@@ -90,7 +90,8 @@ TEST_F(SnapshotTest, AcceptedLossOfLogRecordsFailsOnlyEarlierSnapshots) {
   }
   cluster_->SetMainsPower(true);
   Await(Sleep(3min));
-  ASSERT_TRUE(Await(GetLeader().AcceptVolumeLoss(kVolume)));
+  ASSERT_TRUE(
+      Await(GetLeader().AcceptVolumeLoss(kVolume, IsNeverCancelled, /*discards_snapshots=*/true)));
   EXPECT_TRUE(HasError(Await(Open("share@lost")->Read({0, kUnitSize})), ErrorCode::kIoError));
   EXPECT_TRUE(
       HasError(FindIntactSnapshot(GetLeader().cluster(), {"share", "lost"}), ErrorCode::kConflict));
