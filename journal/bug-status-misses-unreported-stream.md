@@ -1,7 +1,5 @@
 # `status` misses a log stream that no report has named
 
-**Status.** Two cases are fixed. The delay of a report remains open.
-
 **Finder.** The fault simulation: seed 103084732 at `679e0ca`, and 103083460 at `d8d1682`. Not run on real processes.
 
 **Symptom.** One copy too many, because a member of the newest stream was on a node that `status` showed as failed. No data was lost.
@@ -17,11 +15,22 @@ both traces first differ at the violation, and pass.
 
 **Cost.** While any server is failed, a volume shows one copy during a handover, and can show none during a failover.
 
-**Open.** If the manager's heartbeats arrive, the leader assumes no unreported stream. A member that fails between the opening of a stream and
-the arrival of its report therefore still counts until then. That is milliseconds, or longer while the leader's responses are lost.
+**Second case.** If the manager's heartbeats arrived, the leader assumed no unreported stream. `status` requested reports, but accepted any
+that arrived later, and silently used old ones after 500 ms.
 
-**Rejected.** Distrusting all reports from before a failure would show every volume of the cluster as degraded at each failure, and still
-miss a report in flight. An exact count needs writes to wait for the leader, which would stop them in each of its outages.
+**Second fix.** Each request for a report and each heartbeat response carries a reading of the leader's clock, and a node returns the
+highest one with its next report. The leader dates the report by that reading instead of its arrival, so a delayed report proves nothing
+new. `status` waits for a report that follows its own request. The volumes of a node that has not answered after 500 ms get the count for
+missing reports, until it does. The answer is one number for the whole node, and costs nothing for each volume.
 
-**Test.** `VerifiedCopyTest.NodeThatFailedBeforeTheLastReportMayHoldAStream` and `IsolatedLeaderRulesOutNoStream` failed without the fix.
-`StreamCountsBeforeItsReportArrives` is an expected failure.
+A plain counter would have served `status`. A clock reading also dates each report for the older rules about log resets, reboots and failed
+migration targets, without a table from numbers to times. No two clocks are compared.
+
+**Limit.** Metrics, alerts and cached API responses request no report. They are as old as the last one, at most 5 s while heartbeats arrive.
+
+**Rejected.** Distrusting all reports from before a failure would show every volume of the cluster as degraded at each failure. An earlier
+version of this entry claimed that an exact count needs writes to wait for the leader. That was wrong: only the reader of the count must wait.
+
+**Test.** `VerifiedCopyTest.NodeThatFailedBeforeTheLastReportMayHoldAStream` and `IsolatedLeaderRulesOutNoStream` failed without the first
+fix. `StreamCountsBeforeItsReportArrives`, which now refreshes the reports as `status` does, and
+`ReportThatWasBuiltBeforeTheRequestRulesOutNoStream` cover the second.

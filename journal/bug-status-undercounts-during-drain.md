@@ -7,6 +7,12 @@
 **Cause.** By reading: until the leader has the layout of the latest report, it discounts every home on a disk that receives a copy. That
 [prevents an overcount](bug-status-counts-invalidated-home.md), because the report does not name the run.
 
-**Fix.** Open; none was tried. The report would have to name the invalidated homes. An undercount permits no unsafe action.
+**Fix.** A report lists each stored home with its run, disk and verified boot. While the report is newer than the leader's `VolumeState`, the
+count comes from that list alone. That replaces the discount, and the verified boots that the leader retained from earlier reports.
 
-**Test.** `DroppedHomeTest.CopiesOfOtherRunsToItsDisksLeaveAHomeCounted` is expected to fail.
+**Cost.** About 15 bytes for each home in a report. They change only with the layout or after a boot.
+
+**Rejected.** Distinct sets of disks and boots are smaller, but `--destroyed` and restarts ask about single homes. Waiting for the
+leader's read of the state does not end while a drain keeps changing it.
+
+**Test.** `DroppedHomeTest.CopiesOfOtherRunsToItsDisksLeaveAHomeCounted` and `HomeThatOnlyTheNewerReportListsIsACopy`.

@@ -11,6 +11,17 @@ constexpr Duration kCheckInterval = 10ms;
 // The disks are also scanned whenever a count or the state of a node changes.
 constexpr Duration kScanInterval = 1min;
 
+// Returns the homes of `report`, for a layout that the leader has not read yet.
+VolumeState MakeReportedState(const VolumeReport& report) {
+  VolumeState state{.id = report.volume};
+  for (const HomeReport& home : report.homes) {
+    state.runs.resize(std::max<size_t>(state.runs.size(), home.run_index + 1));
+    state.runs[home.run_index].homes.push_back(
+        {.id = home.id, .disk = home.disk, .is_readable = home.is_intact});
+  }
+  return state;
+}
+
 }  // namespace
 
 void StatusChecker::CheckCopyCounts() {
@@ -31,7 +42,10 @@ void StatusChecker::CheckCopyCounts() {
   if (reported == ReportedCopies() && context_.erased_homes.empty()) return;
   for (const auto& [id, volume] : cluster.volumes()) {
     reported.copy_counts[id] = GetVolumeStatus(leader->view(), volume).redundancy;
-    if (!volume.observation.state.runs.empty()) {
+    const VolumeReport& report = volume.observation.report;
+    if (report.layout_revision > volume.state_revision && !report.homes.empty()) {
+      CheckHomes(cluster, MakeReportedState(report), reported);
+    } else if (!volume.observation.state.runs.empty()) {
       CheckHomes(cluster, volume.observation.state, reported);
     }
   }

@@ -60,6 +60,7 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
   const TimePoint now = options_.runtime.model_clock.GetTime();
   if (std::exchange(is_report_requested_, false) || now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
+    request.report_time = leader_time_;
     request.report = options_.build_report();
   }
   return request;
@@ -73,6 +74,7 @@ void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
   }
   if (response.version.term != known_version_.term) RequestReport();
   known_version_ = response.version;
+  RecordLeaderTime(response.send_time);
   view_cursor_ = response.view_cursor;
   if (response.position) position_ = response.position;
   options_.apply_response(response);

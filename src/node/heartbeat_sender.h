@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
@@ -37,6 +38,7 @@ class HeartbeatSender {
     is_report_requested_ = true;
     heartbeat_due_.NotifyAll();
   }
+  void RecordLeaderTime(LeaderTime time) { leader_time_ = std::max(leader_time_, time); }
   // Sends later heartbeats to `address`, unless the leader of a higher term is known.
   void UpdateLeader(uint64_t term, const std::string& address);
   std::optional<PeerId> leader() const { return leader_; }
@@ -51,6 +53,7 @@ class HeartbeatSender {
   std::optional<PeerId> leader_;
   uint64_t leader_term_ = 0;
   ControlVersion known_version_;
+  LeaderTime leader_time_;
   std::optional<ControlVersion> view_cursor_;
   std::optional<TermPosition> position_;
   bool is_report_requested_ = false;

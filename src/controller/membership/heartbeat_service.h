@@ -26,7 +26,8 @@ class HeartbeatService {
         publisher_(publisher) {}
 
   void HandleHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
-  // Requests a report from every running node, and waits for them until `deadline`.
+  // Requests a report from every running node, and waits for them until `deadline`. The volumes of
+  // a node that has not answered by then get the pessimistic count of copies, until it does.
   Task<> CollectReports(TimePoint deadline);
   Task<> CollectReport(const NodeEntry& node, TimePoint deadline);
 
@@ -36,7 +37,7 @@ class HeartbeatService {
   Result<HeartbeatResponse> AcceptHeartbeat(NodeEntry& node, HeartbeatRequest& request);
   void RenewReportsAfterLogReset(const NodeRecord& record);
   void ApplyDiskReports(NodeEntry& node, std::vector<DiskReport> disks);
-  void ApplyVolumeReport(VolumeReport report);
+  void ApplyVolumeReport(VolumeReport report, TimePoint report_time);
   Task<> RefreshLayout(VolumeId id);
 
   const LeaderEnvironment& environment_;

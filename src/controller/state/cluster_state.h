@@ -105,15 +105,9 @@ struct VolumeEntry {
   EpochRecord epoch;  // Epoch 0 before the first assignment.
   // The report at the end of the previous epoch, to which the current counters are added.
   VolumeReport previous_report;
-  std::optional<TimePoint> loaded_report_time;  // Of the last report with a loaded VolumeState.
-  // Valid while the report does not describe the cached VolumeState: the lowest `verified_boot_id`
-  // of each disk in the previous reports, starting with the last one that did.
-  std::map<DiskId, BootId> previous_verified_boot_ids;
+  // The last report with a loaded VolumeState was built after this time.
+  std::optional<TimePoint> loaded_report_time;
 
-  // False if the manager had loaded no VolumeState at `report`, or had stored a newer layout.
-  bool IsStateDescribedBy(const VolumeReport& report) const {
-    return report.layout_revision != 0 && report.layout_revision <= state_revision;
-  }
   // False until the manager of the current epoch has loaded the volume and reported it.
   bool has_loaded_report() const { return observation.report.record_revision != 0; }
   VolumeId id() const { return observation.record.id; }
@@ -183,6 +177,13 @@ class ClusterState {
   // When a node last joined with an emptied or rolled-back log.
   std::optional<TimePoint> log_reset_time() const { return log_reset_time_; }
   void RecordLogReset() { log_reset_time_ = environment_.GetTime(); }
+  // True if `node` has not answered the last request for reports whose wait has ended.
+  bool IsReportOverdue(const NodeEntry& node) const {
+    return node.is_running() && node.lifecycle.report_time() < required_report_time_;
+  }
+  void RequireReportsAfter(TimePoint time) {
+    required_report_time_ = std::max(required_report_time_, time);
+  }
   // See IsolationDetector.
   bool is_leader_isolated() const { return is_leader_isolated_; }
   void set_leader_isolated(bool is_isolated) { is_leader_isolated_ = is_isolated; }
@@ -236,6 +237,7 @@ class ClusterState {
   Trigger changed_;
   uint64_t home_change_count_ = 0;
   std::optional<TimePoint> log_reset_time_;
+  TimePoint required_report_time_ = TimePoint::min();
   bool is_leader_isolated_ = false;
   VolumeLocks locks_;
 };

@@ -66,8 +66,8 @@ bool NodeLifecycle::RecordHeartbeat(BootId boot_id) {
   return is_first;
 }
 
-void NodeLifecycle::RecordReport() {
-  if (!std::exchange(report_time_, heartbeat_time_)) changed_.Set();
+void NodeLifecycle::RecordReport(TimePoint report_time) {
+  if (!std::exchange(report_time_, report_time)) changed_.Set();
 }
 
 void NodeLifecycle::MarkFailed(std::string reason, bool is_timeout) {

@@ -45,7 +45,7 @@ class NodeLifecycle {
   TimePoint running_since() const { return running_since_; }
   // True if it has failed by a timeout alone, so that it may still run.
   bool IsSilent() const;
-  // Of the last report of the current boot.
+  // The last report of the current boot was built after this time.
   std::optional<TimePoint> report_time() const { return report_time_; }
   // After the last failure or restart.
   std::optional<TimePoint> rejoin_time() const { return rejoin_time_; }
@@ -64,7 +64,7 @@ class NodeLifecycle {
   // Requires !HasBootEnded(boot_id). Returns true for the first heartbeat of that boot.
   bool RecordHeartbeat(BootId boot_id);
   // The last heartbeat carried a report.
-  void RecordReport();
+  void RecordReport(TimePoint report_time);
   void MarkFailed(std::string reason, bool is_timeout = false);
 
   // Precedes the commit of kDraining, whose transition gets `reason`.

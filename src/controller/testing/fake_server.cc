@@ -36,10 +36,11 @@ uint32_t FakeServer::Start() {
 
   process_ = std::make_unique<VirtualProcess>(world_, address_);
   server_ = std::make_unique<RpcServer>(process_->network());
-  server_->RegisterCallback<RequestHeartbeatRequest>([this](auto /*request*/, auto reply) {
+  server_->RegisterCallback<RequestHeartbeatRequest>([this](auto request, auto reply) {
     if (fails_tls_handshakes) {
       return reply.Send(MakeError(ErrorCode::kUnavailable, "TLS handshake failed"));
     }
+    leader_time_ = std::max(leader_time_, request.send_time);
     heartbeat_requested_.Set();
     reply.Send(EmptyResponse{});
   });
@@ -101,11 +102,13 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     Network& network = process_->network();
     HeartbeatRequest request{id_, boot_id, id_, version, BuildReport()};
     if (omits_reports) request.report.reset();
+    request.report_time = delayed_report_time.value_or(leader_time_);
     request.restore_generation = restore_generation;
     const auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
                                             std::move(request), 500ms);
     if (!response || response->version < version) continue;
     version = response->version;
+    leader_time_ = std::max(leader_time_, response->send_time);
     received_view_count += response->changed_nodes.size();
     for (const NodeView& view : response->changed_nodes) views[view.id] = view;
     if (!response->directive) continue;

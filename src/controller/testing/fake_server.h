@@ -54,6 +54,7 @@ class FakeServer final : public ServerProcess {
   bool fails_tls_handshakes = false;  // Of heartbeats and of requests for them.
   bool omits_loaded_reports = false;  // As managers that have not loaded their volumes.
   bool omits_reports = false;
+  std::optional<LeaderTime> delayed_report_time;  // As if each report had been built then.
   NodeId damaged_home_node = 0;
   bool has_failed_disk = false;
   bool is_unknown_to_peers = false;
@@ -87,6 +88,7 @@ class FakeServer final : public ServerProcess {
   std::unique_ptr<VirtualProcess> process_;
   std::unique_ptr<RpcServer> server_;
   Trigger heartbeat_requested_;
+  LeaderTime leader_time_;
   TaskScope heartbeats_;
   TaskScope shutdown_;
 };

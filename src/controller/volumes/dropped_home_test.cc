@@ -1,7 +1,5 @@
 // `status` must not count a home that its manager may have dropped.
 
-#include <gtest/gtest-spi.h>
-
 #include "controller/testing/controller_fixture.h"
 #include "controller/volumes/volume_status.h"
 
@@ -26,6 +24,10 @@ class DroppedHomeTest : public ControllerFixture {
     volume_.epoch = entry.epoch;
     volume_.state_revision = observation_.report.layout_revision;
     volume_.loaded_report_time = GetLeader().view().environment.GetTime() + 1ms;
+    for (const HomeRecord& home : observation_.state.runs[0].homes) {
+      observation_.report.homes.push_back(
+          {.id = home.id, .disk = home.disk, .verified_boot_id = 1, .is_intact = true});
+    }
   }
 
   uint32_t GetRedundancy() { return GetVolumeStatus(GetLeader().view(), volume_).redundancy; }
@@ -43,7 +45,7 @@ TEST_F(DroppedHomeTest, SourceCountsOnlyWithAReportAfterTheFailureOfItsTarget) {
 
 TEST_F(DroppedHomeTest, HomeThatANewerReportOmitsIsNoCopy) {
   VolumeReport& report = observation_.report;
-  report.home_disks = {{.disk = observation_.record.runs[0].disks[0]}, {.disk = kTarget}};
+  report.homes[1] = {.id = 3, .disk = kTarget, .verified_boot_id = 1, .is_intact = true};
   EXPECT_EQ(GetRedundancy(), 2);
   ++report.layout_revision;
   EXPECT_EQ(GetRedundancy(), 1);
@@ -51,14 +53,12 @@ TEST_F(DroppedHomeTest, HomeThatANewerReportOmitsIsNoCopy) {
 
 TEST_F(DroppedHomeTest, HomeOnADiskThatANewerReportRebuildsIsNoCopy) {
   VolumeReport& report = observation_.report;
-  const std::vector<HomeRecord>& homes = observation_.state.runs[0].homes;
-  report.home_disks = {{.disk = homes[0].disk}, {.disk = homes[1].disk, .copy_bytes = kMiB}};
+  report.homes[1].is_intact = false;
   EXPECT_EQ(GetRedundancy(), 2);
   ++report.layout_revision;
   EXPECT_EQ(GetRedundancy(), 1);
 }
 
-// Expected failure: journal/bug-status-undercounts-during-drain.md.
 TEST_F(DroppedHomeTest, CopiesOfOtherRunsToItsDisksLeaveAHomeCounted) {
   VolumeReport& report = observation_.report;
   const std::vector<HomeRecord>& homes = observation_.state.runs[0].homes;
@@ -66,7 +66,15 @@ TEST_F(DroppedHomeTest, CopiesOfOtherRunsToItsDisksLeaveAHomeCounted) {
                        {.disk = homes[1].disk, .copy_bytes = kMiB}};
   ASSERT_EQ(GetRedundancy(), 2);
   ++report.layout_revision;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(GetRedundancy(), 0), "GetRedundancy");
+  EXPECT_EQ(GetRedundancy(), 2);
+}
+
+TEST_F(DroppedHomeTest, HomeThatOnlyTheNewerReportListsIsACopy) {
+  VolumeReport& report = observation_.report;
+  report.homes[1].is_leaving = true;
+  report.homes.push_back({.id = 3, .disk = {8, 0}, .verified_boot_id = 1, .is_intact = true});
+  ++report.layout_revision;
+  EXPECT_EQ(GetRedundancy(), 2);
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 // A copy in an unknown state permits no step that relies on it.
 
-#include <gtest/gtest-spi.h>
-
 #include "controller/membership/restart_preparer.h"
 #include "controller/testing/controller_fixture.h"
 #include "controller/volumes/volume_status.h"
@@ -24,6 +22,20 @@ class VerifiedCopyTest : public ControllerFixture {
   VolumeState GetState() const { return PeekRecord<VolumeState>(metadata, volume_).record; }
   void StoreState(const VolumeState& state) {
     GetReport().layout_revision = PutRecord(metadata, state);
+  }
+  // Reports both homes as verified in the first boot of their nodes.
+  void ReportHomes() {
+    const VolumeState state = GetState();
+    for (const HomeRecord& home : state.runs[0].homes) {
+      GetReport().homes.push_back(
+          {.id = home.id, .disk = home.disk, .verified_boot_id = 1, .is_intact = true});
+    }
+  }
+  // As `status` does.
+  uint32_t GetRefreshedRedundancy() {
+    EXPECT_TRUE(Await(GetLeader().RefreshReports()));
+    const LeaderView& view = GetLeader().view();
+    return GetVolumeStatus(view, view.cluster.volumes().at(volume_)).redundancy;
   }
   uint32_t GetRedundancy() {
     world.RunFor(2s);
@@ -239,15 +251,25 @@ TEST_F(VerifiedCopyTest, IsolatedLeaderRulesOutNoStream) {
   EXPECT_EQ(GetVolumeStatus(view, view.cluster.volumes().at(volume_)).redundancy, 0);
 }
 
-// Expected failure: journal/bug-status-misses-unreported-stream.md.
 TEST_F(VerifiedCopyTest, StreamCountsBeforeItsReportArrives) {
   GetServer(kManager).omits_reports = true;
   AddStream(volume_, 3, 4);
   CrashNode(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRedundancy(), 1), "GetRedundancy");
+  EXPECT_EQ(GetRefreshedRedundancy(), 1);
   GetServer(kManager).omits_reports = false;
   GetReport().stream_copies = {{{DiskId{3, 0}, DiskId{4, 0}}, {1, 1}}};
   EXPECT_EQ(GetRedundancy(), 1);
+}
+
+TEST_F(VerifiedCopyTest, ReportThatWasBuiltBeforeTheRequestRulesOutNoStream) {
+  GetServer(kManager).delayed_report_time = {
+      GetLeader().store().term(), GetLeader().view().environment.GetTime().time_since_epoch()};
+  AddStream(volume_, 3, 4);
+  CrashNode(3);
+  EXPECT_EQ(GetRefreshedRedundancy(), 1);
+  RemoveStreams(volume_);
+  GetServer(kManager).delayed_report_time.reset();
+  EXPECT_EQ(GetRefreshedRedundancy(), 2);
 }
 
 TEST_F(VerifiedCopyTest, RunThatTheCachedRecordLacksCounts) {
@@ -260,7 +282,7 @@ TEST_F(VerifiedCopyTest, RunThatTheCachedRecordLacksCounts) {
 }
 
 TEST_F(VerifiedCopyTest, UnloadedReportVerifiesNoHome) {
-  GetReport().home_disks = {{.disk = GetState().runs[0].homes[1].disk, .verified_boot_id = 1}};
+  ReportHomes();
   RestartUnplanned(2);
   ASSERT_EQ(GetRedundancy(), 1);
   CrashNode(1);
@@ -271,17 +293,19 @@ TEST_F(VerifiedCopyTest, UnloadedReportVerifiesNoHome) {
 
 TEST_F(VerifiedCopyTest, ReportOfANewerLayoutVerifiesNoCachedHome) {
   const VolumeState state = GetState();
-  GetReport().home_disks = {{.disk = state.runs[0].homes[0].disk},
-                            {.disk = state.runs[0].homes[1].disk, .verified_boot_id = 1}};
+  ReportHomes();
   RestartUnplanned(2);
   ASSERT_EQ(GetRedundancy(), 1);
-  GetReport().home_disks[1].verified_boot_id = 2;
+  // The home is rebuilt in the new boot.
+  GetReport().homes[1].verified_boot_id = 2;
+  GetReport().homes[1].is_intact = false;
   StoreState(state);
   const LeaderView& view = GetLeader().view();
   const VolumeEntry& volume = view.cluster.volumes().at(volume_);
   ASSERT_TRUE(world.RunUntil(
       [&] { return volume.observation.report.layout_revision > volume.state_revision; }, 2s));
   EXPECT_EQ(GetVolumeStatus(view, volume).redundancy, 1);
+  EXPECT_FALSE(IsVerifiedCopy(view.cluster, volume, state.runs[0].homes[1]));
   EXPECT_EQ(GetRedundancy(), 2);
 }
 
@@ -309,7 +333,7 @@ TEST_F(VerifiedCopyTest, DelayedReportDoesNotReplaceANewerOne) {
 }
 
 TEST_F(VerifiedCopyTest, ServicedServerThatIsOffCountsOnlyOnceItIsVerified) {
-  GetReport().home_disks = {{.disk = GetState().runs[0].homes[1].disk, .verified_boot_id = 1}};
+  ReportHomes();
   ASSERT_TRUE(PowerOffNode(2));
   ASSERT_EQ(GetRedundancy(), 2);
   ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(2, NodeAction::kStartMaintenance)));

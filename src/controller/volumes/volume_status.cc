@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "base/text.h"
@@ -88,18 +89,24 @@ std::string GetBlockedReason(const LeaderView& view, const VolumeEntry& volume) 
   return report.blocked_reason;
 }
 
+const HomeReport* FindHomeReport(const VolumeReport& report, HomeId id) {
+  const auto home = std::ranges::lower_bound(report.homes, id, {}, &HomeReport::id);
+  return home != report.homes.end() && home->id == id ? &*home : nullptr;
+}
+
+// True if the manager has reported homes that the cached VolumeState does not show yet.
+bool IsStateOutdated(const VolumeEntry& volume) {
+  const VolumeReport& report = volume.observation.report;
+  return !report.homes.empty() && report.layout_revision > volume.state_revision;
+}
+
 bool AwaitsVerification(const ClusterState& cluster, const VolumeEntry& volume,
                         const HomeRecord& home) {
-  const VolumeReport& report = volume.observation.report;
   const BootId boot_id = cluster.GetNode(home.disk.node).record().unplanned_boot_id;
-  // Such a report omits the disk of `home`, or can describe its successor on that disk.
-  if (!volume.IsStateDescribedBy(report)) {
-    const auto& boot_ids = volume.previous_verified_boot_ids;
-    const auto previous = boot_ids.find(home.disk);
-    if (previous != boot_ids.end() && previous->second < boot_id) return true;
+  if (const HomeReport* const reported = FindHomeReport(volume.observation.report, home.id)) {
+    return reported->verified_boot_id < boot_id ||
+           (IsStateOutdated(volume) && !reported->is_intact);
   }
-  const auto home_disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
-  if (home_disk != report.home_disks.end()) return home_disk->verified_boot_id < boot_id;
   // The logs hold every write above the stored watermark.
   return home.watermark > Version{} && home.verified_boot_id < boot_id;
 }
@@ -148,13 +155,11 @@ bool MayHaveUnreportedStream(const LeaderView& view, const VolumeEntry& volume) 
   const NodeEntry* const manager = view.cluster.FindNode(volume.epoch.manager);
   if (manager == nullptr) return false;
   if (!volume.has_loaded_report() || manager->HasCrashed() || manager->record().is_removed ||
-      view.cluster.is_leader_isolated()) {
+      view.cluster.is_leader_isolated() || view.cluster.IsReportOverdue(*manager)) {
     return true;
   }
   const Duration silence = view.environment.GetTime() - manager->lifecycle.heartbeat_time();
-  // The heartbeat that ends a failure need not have a report.
-  return manager->is_running() && (!manager->lifecycle.report_time() ||
-                                   silence > 2 * view.environment.config().node.heartbeat_interval);
+  return manager->is_running() && silence > 2 * view.environment.config().node.heartbeat_interval;
 }
 
 // True if a stream that opened on `node` after `report_time` could have no verified member there.
@@ -198,23 +203,48 @@ bool ReportPredatesLogReset(const ClusterState& cluster, const VolumeEntry& volu
              cluster.log_reset_time();
 }
 
-// True if the manager may have dropped `home` since the leader read the VolumeState, in favour of a
-// home that is no copy now.
+// True if the manager may have dropped the home on `home_disk` since its last report, in favour of
+// a home that is no copy now.
 bool MayBeDropped(const ClusterState& cluster, const VolumeEntry& volume, size_t run_index,
-                  const HomeRecord& home) {
-  const VolumeReport& report = volume.observation.report;
-  if (report.layout_revision > volume.state_revision) {
-    const auto disk = std::ranges::find(report.home_disks, home.disk, &HomeDiskReport::disk);
-    if (disk == report.home_disks.end() || disk->copy_bytes > 0) return true;
-  }
+                  DiskId home_disk) {
   const auto has_stopped_since_report = [&](DiskId disk) {
     return !CanHoldCopies(cluster, disk) &&
            volume.loaded_report_time <= cluster.GetNode(disk.node).lifecycle.state_change_time();
   };
   if (run_index >= volume.record().runs.size()) return false;
   const std::vector<DiskId>& desired_disks = volume.record().runs[run_index].disks;
-  return std::ranges::count(desired_disks, home.disk) == 0 &&
+  return std::ranges::count(desired_disks, home_disk) == 0 &&
          std::ranges::any_of(desired_disks, has_stopped_since_report);
+}
+
+// Returns the fewest copies of any run, from the report or the cached state, whichever is newer.
+uint32_t CountHomeCopies(const ClusterState& cluster, const VolumeEntry& volume) {
+  uint32_t count = UINT32_MAX;
+  if (!IsStateOutdated(volume)) {
+    // The cached VolumeRecord can be older than the state, and lack its last runs.
+    for (size_t index = 0; const RunState& run : volume.observation.state.runs) {
+      count = std::min(count, CountCopies(run.homes, [&](const HomeRecord& home) {
+                         return IsVerifiedCopy(cluster, volume, home) &&
+                                !MayBeDropped(cluster, volume, index, home.disk);
+                       }));
+      ++index;
+    }
+    return count;
+  }
+  std::map<uint32_t, std::vector<HomeReport>> homes_by_run;
+  for (const HomeReport& home : volume.observation.report.homes) {
+    homes_by_run[home.run_index].push_back(home);
+  }
+  for (const auto& [run_index, homes] : homes_by_run) {
+    count = std::min(count, CountCopies(homes, [&](const HomeReport& home) {
+                       return home.is_intact && !home.is_leaving &&
+                              CanHoldCopies(cluster, home.disk) &&
+                              home.verified_boot_id >=
+                                  cluster.GetNode(home.disk.node).record().unplanned_boot_id &&
+                              !MayBeDropped(cluster, volume, run_index, home.disk);
+                     }));
+  }
+  return count;
 }
 
 // If every copy has failed, as before the nodes of a cluster start, it counts those that may
@@ -283,6 +313,8 @@ bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
 
 bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
                     const HomeRecord& home) {
+  const HomeReport* const reported = FindHomeReport(volume.observation.report, home.id);
+  if (IsStateOutdated(volume) && (reported == nullptr || reported->is_leaving)) return false;
   return home.is_readable && !home.is_damaged && !home.is_leaving &&
          CanHoldCopies(cluster, home.disk) && !AwaitsVerification(cluster, volume, home);
 }
@@ -318,7 +350,8 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
   const VolumeState& state = volume.observation.state;
   const VolumeReport& report = volume.observation.report;
   VolumeStatus status{.condition = GetCondition(view, volume),
-                      .redundancy = std::min(record.replica_count, report.intact_home_count),
+                      .redundancy = std::min({record.replica_count, report.intact_home_count,
+                                              CountHomeCopies(view.cluster, volume)}),
                       .blocked_reason = GetBlockedReason(view, volume)};
   for (size_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& desired = record.runs[index];
@@ -327,15 +360,8 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
       status.is_migrating = true;
     }
   }
-  // The cached VolumeRecord can be older than `state`, and lack its last runs.
-  for (size_t index = 0; index < state.runs.size(); ++index) {
-    const std::vector<HomeRecord>& homes = state.runs[index].homes;
-    for (const HomeRecord& home : homes) status.home_disks.insert(home.disk);
-    const uint32_t intact_count = CountCopies(homes, [&](const HomeRecord& home) {
-      return IsVerifiedCopy(view.cluster, volume, home) &&
-             !MayBeDropped(view.cluster, volume, index, home);
-    });
-    status.redundancy = std::min(status.redundancy, intact_count);
+  for (const RunState& run : state.runs) {
+    for (const HomeRecord& home : run.homes) status.home_disks.insert(home.disk);
   }
   // Two members are all the copies of a logged write, also with three replicas.
   const uint32_t log_count =

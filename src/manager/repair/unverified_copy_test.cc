@@ -69,6 +69,10 @@ TEST_F(UnverifiedCopyTest, InvalidatedHomeThatIsStoredAsReadableIsNotVerified) {
   const auto disk = std::ranges::find(report.home_disks, kDisk, &HomeDiskReport::disk);
   ASSERT_NE(disk, report.home_disks.end());
   EXPECT_EQ(disk->verified_boot_id, 0);
+  const auto home = std::ranges::find(report.homes, kDisk, &HomeReport::disk);
+  ASSERT_NE(home, report.homes.end());
+  EXPECT_EQ(home->verified_boot_id, 0);
+  EXPECT_FALSE(home->is_intact);
 }
 
 TEST_F(UnverifiedCopyTest, RestartedLogCountsOnlyOnceTheSealIsStored) {

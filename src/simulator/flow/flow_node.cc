@@ -58,6 +58,7 @@ class FlowServices {
     RegisterHandler<BeginCutRequest>(acknowledge);
     RegisterHandler<RequestHeartbeatRequest>([this](const RequestHeartbeatRequest& request) {
       heartbeats_.UpdateLeader(request.term, request.leader_address);
+      heartbeats_.RecordLeaderTime(request.send_time);
       heartbeats_.RequestReport();
       return EmptyResponse{};
     });
