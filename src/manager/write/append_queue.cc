@@ -17,6 +17,10 @@ constexpr uint64_t kMaxSaturationSize = 512 * kKiB;
 // The mean queue size covers this many saturation sizes of records, so that it ignores a burst.
 constexpr double kAveragingFactor = 32;
 constexpr size_t kMaxStripeWidth = 8;
+// Hedges of merely delayed appends have this rate. On saturated logs every append is delayed, and
+// its copies would double their load.
+constexpr double kHedgeBytesPerSecond = 2 * kMiB;
+constexpr Duration kMaxHedgeInterval = 1s;
 
 // Lower is better.
 using StreamRank = std::tuple<bool, StreamHealth, bool, bool, bool>;
@@ -256,7 +260,10 @@ void AppendQueue::DeactivateStreams(const StreamAppender& best, TimePoint now) {
     const StreamAppender& appender = *active_appenders_[index];
     if (&appender == &best) continue;
     if (appender.uncommitted_count() > 0) {
-      if (!appender.NeedsHedge(now)) continue;
+      if (!appender.NeedsHedge(now) ||
+          (now < next_hedge_time_ && appender.GetHealth(now) == StreamHealth::kDelayed)) {
+        continue;
+      }
       must_resend_ = true;
     }
     active_appenders_.erase(active_appenders_.begin() + index);
@@ -309,7 +316,6 @@ bool AppendQueue::MustSend(const QueuedRecord& queued) const {
 }
 
 uint64_t AppendQueue::SendBatch(StreamAppender& appender, uint64_t position, TimePoint now) {
-  if (position < sent_end_position_) volume_.RecordProbe("manager.append_hedged");
   const AppendClass append_class = queue_[position - first_position_].append_class;
   StreamAppender::Records records;
   uint64_t batch_size = 0;
@@ -323,6 +329,13 @@ uint64_t AppendQueue::SendBatch(StreamAppender& appender, uint64_t position, Tim
     }
     records.push_back(queued.record);
     queued.sent_streams.push_back(appender.stream().id);
+  }
+  if (position < sent_end_position_) {
+    volume_.RecordProbe("manager.append_hedged");
+    uint64_t size = 0;
+    for (const LogRecord& record : records) size += record.data.size();
+    next_hedge_time_ = std::max(next_hedge_time_, now) + FromSeconds(size / kHedgeBytesPerSecond);
+    next_hedge_time_ = std::min(next_hedge_time_, now + kMaxHedgeInterval);
   }
   const uint64_t batch_end_position = position + records.size();
   appender.Append(position, std::move(records), append_class, now);

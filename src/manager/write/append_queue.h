@@ -114,7 +114,8 @@ class AppendQueue final : private StreamAppender::Observer {
   // Each record that was sent is durable or in flight on one of these, unless `must_resend_`.
   Appenders active_appenders_;
   bool must_resend_ = false;
-  ScopedCount stream_wait_;  // Set while records are queued and every stream is failing.
+  TimePoint next_hedge_time_;  // Until then, only the records of a failing stream are sent again.
+  ScopedCount stream_wait_;    // Set while records are queued and every stream is failing.
   WaitQueue send_requested_;
   WaitQueue record_queued_;
   WaitQueue committed_;

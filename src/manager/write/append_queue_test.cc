@@ -65,6 +65,16 @@ TEST_F(AppendQueueTest, StripingEndsWithTheSaturation) {
   EXPECT_EQ(CountProbeHits("manager.append_striped"), striped_count);
 }
 
+TEST_F(AppendQueueTest, FewLargeWritesAreHedgedWhileEveryPairIsSlow) {
+  constexpr uint64_t kWriteCount = 32;
+  config_.disk.log_capacity = 128 * kMiB;
+  StartCluster();
+  for (const NodeId node : {3, 5}) world_.fabric().SetSendDelay(GetNodeAddress(node), 100ms);
+  for (uint64_t index = 0; index < kWriteCount; ++index) Write({0, kMiB}, 'a');
+  EXPECT_GT(CountProbeHits("manager.append_hedged"), 0);
+  EXPECT_LT(CountProbeHits("manager.append_hedged"), kWriteCount / 3);
+}
+
 TEST_F(AppendQueueTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
   config_.disk.profile = "passthrough";
   config_.disk.log_capacity = 128 * kMiB;
