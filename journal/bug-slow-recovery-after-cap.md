@@ -1,6 +1,6 @@
 # Writes are refused long after a cap has ended
 
-**Status.** Open for a volume that keeps writing almost as fast as its homes reclaim. Six causes are fixed.
+**Status.** Eight causes are fixed. What remains is an open-loop client that offers more than its home disk takes.
 
 **Finder.** `simulate --workload long-cap --racks 3 --seed 301`, analysed by a model. At `9bf788d` it refused 1,626,745 writes.
 At `9e2bd77`, with fixes 1 and 2, it has no failed read and no refused write, and no write takes 6 s.
@@ -24,6 +24,10 @@ spindown simulate --workload office-week --racks 3 --seed 301 --start-hour 62 --
 5. Each truncation ended the lack of space for a moment, so expired writes kept waiting at a paced rate: 657 s against a timeout of
    600 s. That state now ends a minute after the last delayed or paced write. Refusals are batched, so they come up to 1 s late.
 6. Client reads and migrations kept reading the disk whose reclaim the writes waited for. They now prefer another spinning home.
+7. The paced rate was well below that of the homes, and the second homes could stop. See `write-pacing.md`. With 500 writes/s
+   offered, the test's volume now completes about 950 a second until its queue is gone.
+8. The gateway sends overlapping writes one at a time, and each waited 3 s in the manager's FIFO queue. The writes of hot ranges
+   therefore kept timing out, about 40 a second, while the median latency fell from 490 s to 26 s. An old write now passes younger ones.
 
 | Scenario | Fixes | Refused writes before | After | Last refusal after the cap, before | After |
 | --- | --- | --- | --- | --- | --- |
@@ -32,9 +36,11 @@ spindown simulate --workload office-week --racks 3 --seed 301 --start-hour 62 --
 | One volume, 284 writes/s, the default bound, 8 h under a cap of two machines | 3 to 5 | 246,029 | 0 | 8 min | None |
 | The same, with a bound of 3,000,000 and 5 h | 3 to 5 | 2,051,358 | 1,594,416 | 6 min | 12 min |
 | The test with 400 writes/s, which ends 15 min after the cap | 6 | 106,554 | 80,851 | 15 min | 8 min |
+| The test with 500 writes/s | 7, 8 | | | 12 min | Under 10 min |
 
-**Still open.** In the reproduction, all 16 runs of a new volume have one home on the same disk. It reclaims 100 to 230 entries/s, about
-as many as arrive, so the queue of writes from the cap does not drain. The migration that would relieve the disk has
+**The limit.** The reproduction now refuses no write, but it no longer tests a recovery: with its small bound, busy volumes have
+sustained writes before the cap, and no write waits when the cap ends. Before fixes 7 and 8, all 16 runs of a new volume had one home on the same disk. It reclaimed 100 to 230 entries/s, about
+as many as arrived, so the queue of writes from the cap did not drain. The migration that would relieve the disk has
 background priority, and copied under 6 GiB in an hour. Without a cap, no write is refused. Fix 6 does not help there, because the other
 homes are saturated too: 62,965 writes were refused by 16 minutes after the cap. Not tried: a higher priority for that migration.
 
@@ -56,5 +62,5 @@ While writes are delayed, a volume's reads use one disk less.
 3. `OverloadTest.PassWithTheOldestDataPrecedesTheOtherUrgentPasses`
 4. `RecordBoundTest.SupersededRecordsDelayNoWriteWhileAHomeIsOff` and `...IsSlow`
 5. `test_no_write_outlasts_its_timeout_after_a_cap`
-6. `test_no_write_is_refused_ten_minutes_after_a_cap[400]`. With 500 writes/s it is expected to fail: writes are refused
-   until 12 minutes after the cap. Like the reproduction, it drains its queue too slowly, but it has only one volume on six nodes.
+6. `test_no_write_is_refused_ten_minutes_after_a_cap[400]`, when it was made
+7. and 8. `test_no_write_is_refused_ten_minutes_after_a_cap[500]`, `WritePathTest.OldWritePassesYoungerWaitingWritesOfOtherRanges`

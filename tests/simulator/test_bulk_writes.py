@@ -7,7 +7,6 @@ TRANSFER_MIB_PER_SECOND = 160
 
 
 def test_overloaded_import_keeps_the_rate_of_its_home_disk():
-    options = ("--nodes", 6, "--disks-per-node", 4, "--set", "manager.max_offloaded_size=2G")
-    results = simulate_load(Load(True, 750, 120, options=options), BINARY, seed=1)
+    results = simulate_load(Load(True, 750, 1800), BINARY, seed=1)
     assert results["MiB/s in the second half"] > 0.8 * TRANSFER_MIB_PER_SECOND
     assert results["Refused writes"] == results["Failovers"] == 0
