@@ -46,7 +46,6 @@ Config DrawConfig(Random& random) {
   config.manager.max_reclaim_mib_per_second = DrawChoice(random, {0.0, 0.0, 0.25});
   config.manager.append_interval = DrawChoice<Duration>(random, {0ms, 0ms, 5ms});
   config.manager.fences_newer_connections = random.DrawBernoulli(0.2);
-  config.policy.colocates_managers = random.DrawBernoulli(0.5);
   return config;
 }
 

@@ -153,8 +153,7 @@ struct ClusterModel {
   bool has_observed = false;
   Duration elapsed{};  // Since the previous plan.
   std::optional<TimePoint> cap_start_time;
-  bool is_busy = false;  // Many volumes are being read steadily.
-  std::optional<TimePoint> busy_start_time;
+  bool is_busy = false;      // Many volumes are being read steadily.
   double log_fill_rate = 0;  // Logs per second.
   PlacementPrices placement_prices;
   std::vector<double> leading_run_shares;  // See UsageHistory::EstimateReadShares.

@@ -160,8 +160,6 @@ struct PolicyParameters {
     // Among thousands of logs, reclaim has always just emptied one.
     double overflow_start_mean_fill = 0.65;
     double overflow_end_fill = 0.2;
-    // Managers leave the core once the cluster has been busy for this long.
-    Duration colocation_delay = 10min;
   } core;
 
   struct Reclaim {

@@ -194,7 +194,6 @@ TEST_F(PowerPolicyTest, SteepRiseOfSmallWritesSpreadsLogGroupsOverRacks) {
 }
 
 TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSleep) {
-  config_.policy.colocates_managers = true;
   StartCluster(20, 1);
   for (int count = 0; count < 10; ++count) read_rates_[CreateVolume(kHomeCapacity / 16 * 15)] = 5;
   RunFor(5min);
@@ -218,7 +217,7 @@ TEST_F(PowerPolicyTest, ColocatedManagersLeaveTheShedReserveWhenTheirVolumesSlee
   EXPECT_EQ(servers.size(), 7);
 }
 
-TEST_F(PowerPolicyTest, ManagersUseEveryServingNodeOnlyWhileTheClusterIsBusy) {
+TEST_F(PowerPolicyTest, ManagersUseEveryServingNodeOnlyWhileItIsBusy) {
   StartCluster(20, 1);
   for (int count = 0; count < 10; ++count) read_rates_[CreateVolume(kHomeCapacity / 16 * 15)] = 5;
   const auto count_hosts = [&] {
@@ -226,11 +225,41 @@ TEST_F(PowerPolicyTest, ManagersUseEveryServingNodeOnlyWhileTheClusterIsBusy) {
     for (const auto& [id, volume] : plan_.volumes) hosts.insert(volume.manager);
     return hosts.size();
   };
+  RunFor(kStep);
+  EXPECT_EQ(count_hosts(), 10);
   RunFor(20min);
   EXPECT_EQ(count_hosts(), 10);
   read_rates_.clear();
   RunFor(15min);
   EXPECT_EQ(count_hosts(), 3);
+}
+
+TEST_F(PowerPolicyTest, NewLeaderMovesNoColocatedManager) {
+  StartCluster(20, 1);
+  for (int count = 0; count < 10; ++count) read_rates_[CreateVolume(kHomeCapacity / 16 * 15)] = 5;
+  RunFor(20min);
+  const PowerPlan earlier_plan = plan_;
+  policy_ = MakePowerPolicy(config_);
+  RunFor(kStep);
+  for (const auto& [id, volume] : plan_.volumes) {
+    EXPECT_EQ(volume.manager, earlier_plan.volumes.at(id).manager);
+  }
+}
+
+TEST_F(PowerPolicyTest, OnlyServingNodeTakesNoMoreManagersThanACoreNode) {
+  StartCluster(10, 4);
+  for (int count = 0; count < 12; ++count) read_rates_[CreateVolume(kGiB)] = 1;
+  RunFor(5min);
+  EXPECT_EQ(std::ranges::count_if(plan_.volumes, [](const auto& entry) { return entry.second.manager == 1; }), 4);
+}
+
+TEST_F(PowerPolicyTest, ManagersAreNotColocatedWithDisksThatHaveNoMechanics) {
+  config_.disk.profile = "passthrough";
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(kGiB);
+  read_rates_[volume] = 5;
+  RunFor(5min);
+  EXPECT_FALSE(ListDisks(volume, 0).contains({plan_.volumes.at(volume).manager, 0}));
 }
 
 TEST_F(PowerPolicyTest, ManyLightVolumesOfOneManagerSpreadOverTheCore) {

@@ -29,9 +29,6 @@ struct PolicyConfig {
   // Wider stripes need less spreading but keep more disks spinning. Raise it where new volumes are
   // busy at once. See journal/power-policy.md.
   uint32_t stripe_width = 1;
-  // Saves a round trip on each read of a home. Off because it loads the caches and processors of
-  // the nodes unevenly. Turn it on if a round trip takes over 1 ms. See journal/scale.md.
-  bool colocates_managers = false;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("policy.name", name, kPolicyNames, "Power policy.");
@@ -68,9 +65,6 @@ struct PolicyConfig {
                       "Places volumes of class archive on their own servers.");
     visitor.VisitFlag("policy.dedicate_log_disks", dedicates_log_disks,
                       "Logs on disks without homes wherever the core servers have any.");
-    visitor.VisitFlag(
-        "policy.colocate_managers", colocates_managers,
-        "Runs the manager of a volume that is in use on the server that serves its reads.");
     visitor.VisitCount("policy.stripe_width", stripe_width, {1, 64},
                        "Disks of one server over which each copy of a new volume is striped.");
   }

@@ -1,5 +1,7 @@
 #include "policy/placement/manager_planner.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <span>
 
@@ -10,6 +12,12 @@ constexpr Duration kRebalanceInterval = 2min;
 // A handover aborts a recovery or a write that waits for a spin-up. One for each change of a
 // volume's power state could keep that volume from ever serving.
 constexpr Duration kColocationHoldTime = 1min;
+// A manager moves to a node that serves at least this share of its reads, and that then has at most
+// this many reads per second, about a sixth of what its thread can serve.
+constexpr double kMinServedShare = 0.2;
+constexpr double kMaxColocatedLoad = 8000;
+// The hysteresis of both limits, and of the choice between two serving nodes.
+constexpr double kCurrentHostFactor = 2;
 // Reads per second attributed to every volume, which balances idle volumes by count.
 constexpr double kBaseLoad = 1;
 // A node hands over a volume if its load exceeds that of another by this factor and this rate.
@@ -50,29 +58,36 @@ NodeLoads::iterator FindLightestHost(NodeLoads& hosts) {
   return std::ranges::min_element(hosts, {}, &NodeLoads::value_type::second);
 }
 
-// At peak load, the caches of all serving nodes relieve the disks more than those of the core do.
-bool ShouldColocate(const ClusterModel& model, const VolumeModel& volume) {
-  return model.config.policy.colocates_managers ||
-         (model.kind == PolicyKind::kAdaptive && model.is_busy &&
-          !model.IsWithin(model.busy_start_time, kParameters.core.colocation_delay) &&
-          volume.history.is_in_use());
+// A manager must not take a node out of the shed reserve. The states of the two timeout policies
+// change too often for handovers to follow them.
+bool CanHostColocatedManager(const ClusterModel& model, const NodeModel& node) {
+  const bool has_steady_states =
+      model.kind == PolicyKind::kAdaptive || model.kind == PolicyKind::kAlwaysOn;
+  return model.IsAvailable(node) && !node.is_evacuating && !node.is_avoided &&
+         (model.IsCore(node) ||
+          (has_steady_states && model.HasLastHomes(node) && model.HasBusyVolume(node)));
 }
 
-// Returns the node that serves the largest share of `volume`, unless a manager would take that node
-// out of the shed reserve.
-std::optional<NodeId> FindServingHost(const ClusterModel& model, const VolumeModel& volume) {
-  if (!ShouldColocate(model, volume)) return std::nullopt;
-  std::map<NodeId, double> shares;
-  VisitServingDisks(model, volume,
-                    [&](const DiskModel& disk, double share) { shares[disk.id.node] += share; });
-  if (shares.empty()) return std::nullopt;
-  const NodeModel& node =
-      model.nodes[std::ranges::max_element(shares, {}, &decltype(shares)::value_type::second)
-                      ->first];
+// Returns the eligible node that serves the most reads of `volume`, or 0. It prefers
+// `current_host`. Only rotating disks count: beside faster ones, a manager competes with its home
+// for one thread.
+NodeId FindServingHost(const ClusterModel& model, const VolumeModel& volume, NodeId current_host,
+                       const NodeTable<bool>& is_eligible) {
+  absl::InlinedVector<std::pair<NodeId, double>, 4> shares;
+  VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
+    const NodeId node = disk.id.node;
+    if (!is_eligible[node] || disk.access.GetPositioningTime() == 0s) return;
+    auto* entry = std::ranges::find(shares, node, &decltype(shares)::value_type::first);
+    if (entry == shares.end()) entry = &shares.emplace_back(node, 0);
+    entry->second += node == current_host ? kCurrentHostFactor * share : share;
+  });
+  if (shares.empty()) return 0;
+  const auto [node, share] = std::ranges::max(shares, {}, &decltype(shares)::value_type::second);
+  // A burst of an idle volume is no reason for a handover, but it need not leave a busy node.
   const bool is_busy =
-      model.IsAwake(volume) && model.HasLastHomes(node) && model.HasBusyVolume(node);
-  if (!model.IsAvailable(node) || (!model.IsCore(node) && !is_busy)) return std::nullopt;
-  return node.id;
+      model.IsAwake(volume) && model.GetState(volume).stall_decision == StallDecision::kNone;
+  const bool may_move = is_busy || model.IsCore(model.nodes[node]);
+  return share >= kMinServedShare && (node == current_host || may_move) ? node : 0;
 }
 
 bool IsImbalanced(double load, double lightest_load) {
@@ -111,27 +126,54 @@ void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volum
 
 }  // namespace
 
-std::optional<NodeId> ManagerPlanner::SelectColocatedHost(const ClusterModel& model,
-                                                          VolumeId volume) {
-  if (const std::optional<NodeId> host = FindServingHost(model, model.volumes.at(volume))) {
-    colocations_[volume] = {*host, model.time};
+void ManagerPlanner::UpdateColocations(const ClusterModel& model, size_t max_count_per_node) {
+  struct Candidate {
+    const VolumeModel* volume = nullptr;
+    NodeId node = 0;
+    bool is_current_host = false;
+  };
+  NodeTable<bool> is_eligible;
+  for (const NodeModel& node : model.nodes) {
+    is_eligible[node.id] = CanHostColocatedManager(model, node);
   }
-  const auto found = colocations_.find(volume);
-  return found == colocations_.end() ? std::nullopt : std::optional(found->second.node);
-}
+  std::vector<Candidate> candidates;
+  for (const auto& [id, volume] : model.volumes) {
+    const auto found = colocations_.find(id);
+    const bool is_colocated = found != colocations_.end();
+    const NodeId current_host = is_colocated ? found->second.node : volume.observation->manager;
+    if (const NodeId node = FindServingHost(model, volume, current_host, is_eligible)) {
+      candidates.push_back({&volume, node, node == current_host});
+    }
+  }
+  std::ranges::stable_partition(candidates, &Candidate::is_current_host);
 
-void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
+  NodeTable<size_t> counts;
+  NodeTable<double> loads;
+  for (const auto& [volume, node, is_current_host] : candidates) {
+    const double load = loads[node] + GetLoad(*volume);
+    const double max_load = (is_current_host ? kCurrentHostFactor : 1) * kMaxColocatedLoad;
+    if (counts[node] >= max_count_per_node || (counts[node] > 0 && load > max_load)) continue;
+    ++counts[node];
+    loads[node] = load;
+    colocations_[volume->id] = {node, model.time};
+  }
   std::erase_if(colocations_, [&](const auto& entry) {
     const auto& [node, last_time] = entry.second;
     return !model.IsAvailable(model.nodes[node]) || !model.IsWithin(last_time, kColocationHoldTime);
   });
+}
+
+void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
   NodeLoads hosts = ListHosts(model);
+  // No node gets more than its share as one of `hosts`, so a small cluster uses all their caches.
+  UpdateColocations(model,
+                    DivideRoundingUp(model.volumes.size(), std::max<size_t>(hosts.size(), 1)));
   std::vector<VolumeId> movable;
   std::vector<VolumeId> unassigned;
   for (const auto& [id, volume] : model.volumes) {
     NodeId& manager = plan.volumes[id].manager;
-    if (const std::optional<NodeId> server = SelectColocatedHost(model, id)) {
-      manager = *server;
+    if (const auto colocation = colocations_.find(id); colocation != colocations_.end()) {
+      manager = colocation->second.node;
       if (hosts.contains(manager)) hosts[manager] += GetLoad(volume);
       continue;
     }

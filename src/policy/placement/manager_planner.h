@@ -6,10 +6,10 @@
 
 namespace spindown {
 
-// Places managers on core nodes and balances their request rates, since the managers of one node
-// share its cache and CPU. A handover empties a volume's cache, so handovers are infrequent.
-// While the cluster is busy, or with policy.colocate_managers, a volume in use is managed on the
-// node that serves it.
+// Places each manager on the node that serves its reads, which saves a round trip, unless that node
+// would otherwise be in the shed reserve. The other managers run on core nodes, balanced by request
+// rate, since the managers of one node share its cache and CPU. A handover empties a volume's
+// cache, so handovers are infrequent.
 class ManagerPlanner {
  public:
   // Sets the manager of every volume in `plan`, which holds the previous choices.
@@ -21,7 +21,7 @@ class ManagerPlanner {
     TimePoint last_time;  // At which the node was the volume's serving host.
   };
 
-  std::optional<NodeId> SelectColocatedHost(const ClusterModel& model, VolumeId volume);
+  void UpdateColocations(const ClusterModel& model, size_t max_count_per_node);
 
   std::map<VolumeId, Colocation> colocations_;
   std::optional<TimePoint> last_rebalance_time_;
