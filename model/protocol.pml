@@ -193,7 +193,8 @@ inline merge_stream() {
 
 /*
  * A read is one step. Fences only rise, so a barrier that passes later would also have passed when
- * the read arrived, and the version that a manager returns only rises in the meantime.
+ * the read arrived, and the version that a manager returns only rises in the meantime. That holds
+ * for a barrier from the gateway too, for which the read arrives at the gateway.
  */
 #define CONFIRMS(member) (log_fence[LOG_NODE(COPY(OWN, member))] <= epoch)
 #ifdef BUG_SKIP_READ_BARRIER

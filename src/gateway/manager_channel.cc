@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/request_profile.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 #include "rpc/volume_messages.h"
@@ -40,6 +41,55 @@ Task<Result<>> ManagerChannel::LoadRoute() {
 void ManagerChannel::RegisterCall(CallState& call) {
   calls_.push_back(call);
   if (!is_linked()) watchdog_.WatchChannel(*this);
+}
+
+// The `age` of the last attempt counts as queueing, so that phase includes the failed attempts.
+Task<Result<ReadVolumeResponse>> ManagerChannel::FinishAttempt(
+    const ReadVolumeRequest& request, PendingCall<ReadVolumeResponse> attempt, CallState& call) {
+  using enum RequestPhase;
+  Result<ReadVolumeResponse> response = co_await attempt;
+  if (!response) co_return response;
+  const Duration response_age = GetAge(call.issue_time);
+  Duration age = response_age;
+  if (!barrier_.HandleResponse(request, *response, call.ticket)) {
+    const Result<> passed = co_await AwaitBarrier(request, call);
+    if (!passed) co_return ForwardError(passed);
+    age = GetAge(call.issue_time);
+  }
+  RequestProfile& profile = runtime_.profile;
+  profile.RecordPhase(kReadTotal, age);
+  profile.RecordPhase(kReadGatewayQueue, request.age);
+  profile.RecordPhase(kReadManagerHop, response_age - request.age - response->handling_time);
+  if (response->open_stream != 0) profile.RecordPhase(kReadBarrier, age - response_age);
+  co_return response;
+}
+
+Task<Result<WriteVolumeResponse>> ManagerChannel::FinishAttempt(
+    const WriteVolumeRequest& request, PendingCall<WriteVolumeResponse> attempt, CallState& call) {
+  using enum RequestPhase;
+  const Result<WriteVolumeResponse> response = co_await attempt;
+  if (!response) co_return response;
+  const Duration age = GetAge(call.issue_time);
+  RequestProfile& profile = runtime_.profile;
+  profile.RecordPhase(kWriteTotal, age);
+  profile.RecordPhase(kWriteGatewayQueue, request.age);
+  profile.RecordPhase(kWriteManagerHop, age - request.age - response->handling_time);
+  co_return response;
+}
+
+Task<Result<>> ManagerChannel::AwaitBarrier(const ReadVolumeRequest& request, CallState& call) {
+  const Promise<Result<>> promise;
+  const Future<Result<>> outcome = promise.GetFuture();
+  TaskScope scope;
+  scope.Spawn(barrier_.AwaitPassage(request, call.ticket, manager_, promise));
+  call.attempt_completed = &outcome.completed();
+  while (!outcome.is_ready() && request.epoch == epoch_ && !is_deleted_) {
+    co_await outcome.completed().Wait();
+  }
+  call.attempt_completed = nullptr;
+  if (outcome.is_ready()) co_return outcome.PeekValue();
+  co_return MakeError(ErrorCode::kNotManager, "epoch={} of volume {} has ended", request.epoch,
+                      volume_);
 }
 
 bool ManagerChannel::IsFinal(ErrorCode code, const RetryPolicy& policy) {

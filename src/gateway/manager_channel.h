@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/identifiers.h"
-#include "base/request_profile.h"
 #include "gateway/auto_unlink_list.h"
+#include "gateway/gateway_barrier.h"
 #include "metadata/metadata_store.h"
 #include "rpc/rpc.h"
 #include "rpc/volume_messages.h"
@@ -24,8 +24,12 @@ class FailoverWatchdog;
 class ManagerChannel : public AutoUnlinkHook {
  public:
   ManagerChannel(Runtime& runtime, MetadataStore& metadata, FailoverWatchdog& watchdog,
-                 VolumeId volume)
-      : runtime_(runtime), metadata_(metadata), watchdog_(watchdog), volume_(volume) {}
+                 EpochConfirmer& confirmer, VolumeId volume)
+      : runtime_(runtime),
+        metadata_(metadata),
+        watchdog_(watchdog),
+        volume_(volume),
+        barrier_(runtime, confirmer) {}
 
   VolumeId volume() const { return volume_; }
   // Notified each time that a request is retried after kIoError.
@@ -47,12 +51,12 @@ class ManagerChannel : public AutoUnlinkHook {
   template <typename Request>
   Task<Result<typename Request::Response>> Call(Request request, RetryPolicy policy,
                                                 TimePoint issue_time) {
-    CallState call(runtime_.clock.GetTime(), policy.first_attempt_timeout);
+    CallState call(runtime_.clock.GetTime(), issue_time, policy.first_attempt_timeout);
     RegisterCall(call);
     request.volume = volume_;
     while (!is_deleted_) {
       request.epoch = epoch_;
-      if constexpr (requires { request.age; }) request.age = GetAge(issue_time);
+      PrepareAttempt(request, call);
       const auto attempt =
           CallPeer(runtime_.network, manager_, request, MakeSilenceTimeout(call.attempt_timeout));
       if (!attempt.is_ready()) {
@@ -69,10 +73,7 @@ class ManagerChannel : public AutoUnlinkHook {
       }
       ErrorCode code = ErrorCode::kNotManager;  // If a new route has interrupted the attempt.
       if (attempt.is_ready()) {
-        auto response = co_await attempt;
-        if constexpr (TimedResponse<typename Request::Response>) {
-          if (response) RecordPhases(request, GetAge(issue_time), response->handling_time);
-        }
+        auto response = co_await FinishAttempt(request, attempt, call);
         if (response || IsFinal(response.error().code, policy)) co_return response;
         code = response.error().code;
       }
@@ -86,29 +87,41 @@ class ManagerChannel : public AutoUnlinkHook {
   friend class FailoverWatchdog;
 
   struct CallState : AutoUnlinkHook {
-    CallState(TimePoint now, Duration timeout) : start_time(now), attempt_timeout(timeout) {}
+    CallState(TimePoint now, TimePoint request_issue_time, Duration timeout)
+        : start_time(now), issue_time(request_issue_time), attempt_timeout(timeout) {}
 
     TimePoint start_time;
+    TimePoint issue_time;  // Model time.
     Duration attempt_timeout;
     WaitQueue* attempt_completed = nullptr;  // Set while an attempt is in flight.
+    GatewayBarrier::Ticket ticket;           // Of the attempt of a read.
   };
 
   void RegisterCall(CallState& call);
+  template <typename Request>
+  void PrepareAttempt(Request& request, CallState& call) {
+    if constexpr (requires { request.age; }) request.age = GetAge(call.issue_time);
+    if constexpr (std::is_same_v<Request, ReadVolumeRequest>) {
+      call.ticket = barrier_.TakeTicket(request);
+    }
+  }
+  // Each overload requires a ready `attempt`, and returns an awaitable of its result. Those of
+  // reads and writes record the phases. A read also waits for its barrier, unless the route
+  // changes.
+  template <typename Request>
+  auto FinishAttempt(const Request& /*request*/, PendingCall<typename Request::Response> attempt,
+                     CallState& /*call*/) {
+    return attempt;
+  }
+  Task<Result<ReadVolumeResponse>> FinishAttempt(const ReadVolumeRequest& request,
+                                                 PendingCall<ReadVolumeResponse> attempt,
+                                                 CallState& call);
+  Task<Result<WriteVolumeResponse>> FinishAttempt(const WriteVolumeRequest& request,
+                                                  PendingCall<WriteVolumeResponse> attempt,
+                                                  CallState& call);
+  Task<Result<>> AwaitBarrier(const ReadVolumeRequest& request, CallState& call);
   Duration GetAge(TimePoint issue_time) const {
     return runtime_.model_clock.GetTime() - issue_time;
-  }
-  // The `age` of the last attempt counts as queueing, so it includes the failed attempts.
-  template <typename Request>
-  void RecordPhases(const Request& request, Duration total_time, Duration handling_time) const {
-    using enum RequestPhase;
-    constexpr bool kIsRead = std::is_same_v<Request, ReadVolumeRequest>;
-    if constexpr (kIsRead || std::is_same_v<Request, WriteVolumeRequest>) {
-      RequestProfile& profile = runtime_.profile;
-      profile.RecordPhase(kIsRead ? kReadTotal : kWriteTotal, total_time);
-      profile.RecordPhase(kIsRead ? kReadGatewayQueue : kWriteGatewayQueue, request.age);
-      profile.RecordPhase(kIsRead ? kReadManagerHop : kWriteManagerHop,
-                          total_time - request.age - handling_time);
-    }
   }
   static bool IsFinal(ErrorCode code, const RetryPolicy& policy);
   std::unexpected<Error> MakeTimeoutError() const;
@@ -121,6 +134,7 @@ class ManagerChannel : public AutoUnlinkHook {
   MetadataStore& metadata_;
   FailoverWatchdog& watchdog_;
   VolumeId volume_;
+  GatewayBarrier barrier_;
   Epoch epoch_ = 0;
   PeerId manager_{};
   bool is_deleted_ = false;

@@ -16,7 +16,8 @@ TEST(ManagerChannelTest, VolumeWithoutAFirstManagerIsNotDeleted) {
   VirtualProcess process(cluster.world, "gateway:1");
   MemoryMetadataStore store(cluster.metadata, process);
   FailoverWatchdog watchdog(process.runtime().clock);
-  ManagerChannel channel(process.runtime(), store, watchdog, FakeCluster::kVolumeId);
+  EpochConfirmer confirmer(process.runtime());
+  ManagerChannel channel(process.runtime(), store, watchdog, confirmer, FakeCluster::kVolumeId);
   EXPECT_TRUE(
       HasError(cluster.world.RunToCompletion(channel.LoadRoute(), 1h), ErrorCode::kNotFound));
 

@@ -29,6 +29,7 @@ class SessionClient final : public VolumeClient {
         runtime_(links_.runtime()),
         metadata_(metadata),
         watchdog_(runtime.clock),
+        confirmer_(runtime),
         registry_(runtime, metadata, std::move(gateway_name), listener_name,
                   [this](VolumeId volume, const ClientConnection& connection) {
                     retention_scope_.Spawn(
@@ -171,7 +172,7 @@ class SessionClient final : public VolumeClient {
     std::shared_ptr<VolumeSession> session(
         new VolumeSession{.runtime = runtime_,
                           .write_scope = write_scope_,
-                          .channel = {runtime_, metadata_, watchdog_, volume}});
+                          .channel = {runtime_, metadata_, watchdog_, confirmer_, volume}});
     sessions_by_id_[volume] = session;
     if (poll_scope_.empty()) poll_scope_.Spawn(PollEpochs());
     return session;
@@ -218,6 +219,8 @@ class SessionClient final : public VolumeClient {
   Runtime& runtime_;
   MetadataStore& metadata_;
   FailoverWatchdog watchdog_;
+  // Bypasses `links_`: a broken link to a logger fails no request, so no manager needs to move.
+  EpochConfirmer confirmer_;
   ConnectionRegistry registry_;
   SessionIndex<VolumeId> sessions_by_id_;
   SessionIndex<std::string> sessions_by_name_;  // Only sessions that have a route.

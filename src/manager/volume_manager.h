@@ -122,7 +122,7 @@ class VolumeManager {
 
   void ServeRequest(ReadVolumeRequest&& request, Reply<ReadVolumeResponse> reply) {
     append_queue_.Prefetch();
-    read_path_.Read(request.range, std::move(reply), request.age);
+    read_path_.Read(request, std::move(reply));
   }
   void ServeRequest(WriteVolumeRequest&& request, Reply<WriteVolumeResponse> reply) {
     append_queue_.Prefetch();

@@ -250,7 +250,9 @@ TEST_F(PowerPolicyTest, OnlyServingNodeTakesNoMoreManagersThanACoreNode) {
   StartCluster(10, 4);
   for (int count = 0; count < 12; ++count) read_rates_[CreateVolume(kGiB)] = 1;
   RunFor(5min);
-  EXPECT_EQ(std::ranges::count_if(plan_.volumes, [](const auto& entry) { return entry.second.manager == 1; }), 4);
+  EXPECT_EQ(std::ranges::count_if(plan_.volumes,
+                                  [](const auto& entry) { return entry.second.manager == 1; }),
+            4);
 }
 
 TEST_F(PowerPolicyTest, ManagersAreNotColocatedWithDisksThatHaveNoMechanics) {

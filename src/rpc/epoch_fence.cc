@@ -19,15 +19,34 @@ bool EpochFence::IsAdmitted(const ManagerHeader& header) const {
          (fence.write_count == 0 || fence.write_epoch == header.epoch);
 }
 
+Result<> EpochFence::CheckReceiver(NodeId node, BootId boot_id) const {
+  if (node != node_) {
+    return MakeError(ErrorCode::kWrongBoot, "a request for node {} has reached node {}",
+                     FormatNodeName(node), FormatNodeName(node_));
+  }
+  if (boot_id != boot_id_) {
+    return MakeError(ErrorCode::kWrongBoot, "boot_id={} differs from the node's boot ID {}",
+                     boot_id, boot_id_);
+  }
+  return {};
+}
+
+Result<ConfirmEpochsResponse> EpochFence::ConfirmEpochs(const ConfirmEpochsRequest& request) const {
+  if (const Result<> checked = CheckReceiver(request.node, request.boot_id); !checked) {
+    return ForwardError(checked);
+  }
+  ConfirmEpochsResponse response;
+  for (uint32_t index = 0; index < request.volumes.size(); ++index) {
+    const auto entry = volumes_.find(request.volumes[index].volume);
+    if (entry != volumes_.end() && entry->second.epoch > request.volumes[index].epoch) {
+      response.fenced_indexes.push_back(index);
+    }
+  }
+  return response;
+}
+
 Task<Result<>> EpochFence::Admit(ManagerHeader header) {
-  if (header.node != node_) {
-    co_return MakeError(ErrorCode::kWrongBoot, "a request for node {} has reached node {}",
-                        FormatNodeName(header.node), FormatNodeName(node_));
-  }
-  if (header.boot_id != boot_id_) {
-    co_return MakeError(ErrorCode::kWrongBoot, "boot_id={} differs from the node's boot ID {}",
-                        header.boot_id, boot_id_);
-  }
+  if (Result<> checked = CheckReceiver(header.node, header.boot_id); !checked) co_return checked;
   RaiseEpoch(header.volume, header.epoch);
   while (!IsAdmitted(header)) {
     VolumeFence& fence = volumes_[header.volume];  // Moves when the table grows.

@@ -37,10 +37,12 @@ class EpochFence {
   // Raises the volume's epoch, then waits for the writes of lower epochs. Fails with kWrongBoot or
   // kFenced. Requests of one volume are admitted in call order.
   Task<Result<>> Admit(ManagerHeader header);
+  Result<ConfirmEpochsResponse> ConfirmEpochs(const ConfirmEpochsRequest& request) const;
   // Requires that `header` was admitted with no suspension since.
   WriteGuard BeginWrite(const ManagerHeader& header);
 
  private:
+  Result<> CheckReceiver(NodeId node, BootId boot_id) const;
   void EndWrite(VolumeId volume);
 
   BootId boot_id_;

@@ -29,6 +29,7 @@ enum class Method : uint8_t {
   kConfirmEpoch = 16,
   kWakeDisks = 17,
   kCollectGarbage = 18,
+  kConfirmEpochs = 21,
 
   // Between manager and logger: rpc/log_messages.h.
   kAppendLog = 24,

@@ -2,6 +2,8 @@
 
 // Requests from a manager to a node that concern neither one log nor one home.
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "base/identifiers.h"
@@ -30,12 +32,33 @@ struct DataResponse {
   uint64_t GetDataSize() const { return data.size(); }
 };
 
-// The read barrier. Answered from memory.
+// Only applies its header. Answered from memory.
 struct ConfirmEpochRequest {
   static constexpr Method kMethod = Method::kConfirmEpoch;
   using Response = EmptyResponse;
 
   ManagerHeader header;
+};
+
+struct VolumeEpoch {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  auto operator<=>(const VolumeEpoch&) const = default;
+};
+
+struct ConfirmEpochsResponse {
+  std::vector<uint32_t> fenced_indexes;  // Of the `volumes` for which the logs know a higher epoch.
+};
+
+// The read barrier, from a manager or a gateway. It is answered at once, and fences nothing. Fails
+// with kWrongBoot like a ManagerHeader.
+struct ConfirmEpochsRequest {
+  static constexpr Method kMethod = Method::kConfirmEpochs;
+  using Response = ConfirmEpochsResponse;
+
+  NodeId node = 0;
+  BootId boot_id = 0;
+  absl::InlinedVector<VolumeEpoch, 1> volumes;
 };
 
 // Starts the spin-ups and answers without waiting for them.

@@ -5,7 +5,9 @@
 // exactly that epoch, and waits while the manager recovers. It fails with kDetached unless its
 // `fence_token` is that of the VolumeRecord. Ranges are sector-aligned.
 
+#include <array>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -80,14 +82,31 @@ struct FenceVolumeRequest {
   uint64_t fence_token = 0;
 };
 
+struct BarrierMember {
+  NodeId node = 0;
+  BootId boot_id = 0;  // In which the stream was opened.
+  std::string address;
+};
+
+// A stream that the metadata store had, and that was open, when the manager described it.
+struct BarrierStream {
+  StreamId id = 0;
+  std::array<BarrierMember, 2> members;
+};
+
 struct ReadVolumeResponse {
   Payload data;
   Duration handling_time{};
+  // 0: the manager has passed its read barrier. Otherwise it has not, and this `barrier_stream` of
+  // the request was still open at its arrival.
+  StreamId open_stream = 0;
+  std::optional<BarrierStream> proposed_stream;  // For the barriers of later reads in this epoch.
   uint64_t GetDataSize() const { return data.size(); }
 };
 
 // Waits for spin-ups and boots. kIoError is final: no copy exists. kTimeout: none became reachable
-// within manager.request_timeout_seconds, and the gateway resends the read.
+// within manager.request_timeout_seconds, and the gateway resends the read. Both errors follow the
+// manager's own read barrier.
 struct ReadVolumeRequest {
   static constexpr Method kMethod = Method::kReadVolume;
   using Response = ReadVolumeResponse;
@@ -97,6 +116,8 @@ struct ReadVolumeRequest {
   ByteRange range;
   uint64_t fence_token = 0;
   Duration age{};  // Model time since the client issued the read. Older reads are served first.
+  StreamId barrier_stream = 0;      // The last `proposed_stream` of this epoch.
+  bool is_barrier_started = false;  // The gateway has asked the members of that stream.
 };
 
 struct WriteVolumeResponse {

@@ -71,6 +71,11 @@ Task<Result<ReadVolumeResponse>> FakeCluster::HandleRequest(ReadVolumeRequest re
   received_reads.push_back(request.range);
   co_await world.clock().SleepFor(read_delay);
   ReadVolumeResponse response;
+  if (open_stream && request.is_barrier_started && request.barrier_stream == open_stream->id) {
+    response.open_stream = open_stream->id;
+  } else {
+    response.proposed_stream = open_stream;
+  }
   for (auto sector = sectors_.lower_bound(request.range.offset);
        sector != sectors_.end() && sector->first < request.range.end(); ++sector) {
     response.data.Append(

@@ -32,6 +32,7 @@ class FakeCluster {
   MemoryMetadataServer metadata{world};
   uint64_t fence_token = 0;
   VolumeGrants applied_grants;
+  std::optional<BarrierStream> open_stream;  // Unset: reads delegate no barrier.
   Duration read_delay{};
   Duration write_delay{};  // Sampled when a write arrives.
   std::optional<ErrorCode> write_error;

@@ -16,6 +16,10 @@ constexpr Duration kMinRoundTimeout = 12ms;
 constexpr Duration kMinFallbackTimeout = 100ms;
 constexpr Duration kMaxRoundTimeout = 2s;
 
+bool AreMembersRunning(const Stream& stream) {
+  return std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning);
+}
+
 }  // namespace
 
 ReadBarrier::ReadBarrier(VolumeContext& volume, StateCommitter& committer,
@@ -46,11 +50,9 @@ Task<> ReadBarrier::RunRounds() {
     last_start_time_ = volume_.clock().GetTime();
     if (const Stream* const stream = SelectStream()) {
       const PairRound pair_round{round, stream_index_, last_start_time_, timeout_};
-      const auto first_call = SendConfirmation(*stream, 0);
-      const auto second_call = SendConfirmation(*stream, 1);
-      Result<EmptyResponse> confirmed = co_await first_call;
-      if (confirmed) confirmed = co_await second_call;
-      EndPairRound(pair_round, confirmed);
+      const Future<Result<>> confirmed = ConfirmEpoch(*stream);
+      while (!confirmed.is_ready()) co_await confirmed.completed().Wait();
+      EndPairRound(pair_round, confirmed.PeekValue());
       if (HasPassed(round) || timeout_ < kMinFallbackTimeout) continue;
     }
     if (metadata_round_.empty()) {
@@ -63,7 +65,7 @@ Task<> ReadBarrier::RunRounds() {
   }
 }
 
-void ReadBarrier::EndPairRound(const PairRound& round, const Result<EmptyResponse>& confirmed) {
+void ReadBarrier::EndPairRound(const PairRound& round, const Result<>& confirmed) {
   const Duration duration = volume_.clock().GetTime() - round.start_time;
   if (!confirmed || duration > kSlowRoundDuration) stream_index_ = round.stream_index + 1;
   timeout_ =
@@ -89,15 +91,37 @@ const Stream* ReadBarrier::SelectStream() {
   for (size_t count = 0; count < appenders.size(); ++count, ++stream_index_) {
     if (stream_index_ >= appenders.size()) stream_index_ = 0;
     const Stream& stream = appenders[stream_index_]->stream();
-    if (std::ranges::all_of(stream.disks, &DiskStatus::IsNodeRunning)) return &stream;
+    if (AreMembersRunning(stream)) return &stream;
   }
   return nullptr;
 }
 
-PendingCall<EmptyResponse> ReadBarrier::SendConfirmation(const Stream& stream,
-                                                         size_t member) const {
-  return volume_.CallNode(*stream.disks[member], stream.members[member].boot_id,
-                          ConfirmEpochRequest{}, timeout_);
+Future<Result<>> ReadBarrier::ConfirmEpoch(const Stream& stream) const {
+  EpochConfirmer::Pair pair;
+  for (size_t index = 0; index < pair.size(); ++index) {
+    const DiskStatus& disk = *stream.disks[index];
+    pair[index] = {disk.peer, disk.id.node, stream.members[index].boot_id};
+  }
+  return volume_.host().epoch_confirmer.ConfirmEpoch(pair, {volume_.id(), volume_.epoch()},
+                                                     timeout_);
+}
+
+bool ReadBarrier::CanDelegateTo(StreamId stream) const {
+  return std::ranges::any_of(append_queue_.appenders(), [&](const auto& appender) {
+    return appender->stream().id == stream && AreMembersRunning(appender->stream());
+  });
+}
+
+std::optional<BarrierStream> ReadBarrier::ProposeStream(StreamId known_stream) {
+  const Stream* const stream = SelectStream();
+  if (stream == nullptr || stream->id == known_stream) return std::nullopt;
+  BarrierStream proposal{.id = stream->id};
+  for (size_t index = 0; const auto& member : stream->members) {
+    const NodeId node = member.disk.node;
+    proposal.members[index++] = {node, member.boot_id,
+                                 std::string(volume_.host().cluster.GetAddress(node))};
+  }
+  return proposal;
 }
 
 }  // namespace spindown::manager

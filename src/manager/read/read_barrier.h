@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "manager/state/state_committer.h"
 #include "manager/write/append_queue.h"
+#include "rpc/volume_messages.h"
 
 namespace spindown::manager {
 
@@ -11,9 +13,11 @@ namespace spindown::manager {
 // member of every open stream before it serves, so it suffices that both members of one open stream
 // confirm the epoch, in a round that began after the arrival. If no pair answers, the metadata
 // store confirms it. One round serves all requests that arrived before it. Slow rounds overlap.
+// A gateway can run the round of a read instead; see GatewayBarrier.
 class ReadBarrier {
  public:
   using Ticket = uint64_t;
+  static constexpr Ticket kPassedTicket = 0;
 
   ReadBarrier(VolumeContext& volume, StateCommitter& committer, const AppendQueue& append_queue);
 
@@ -25,6 +29,11 @@ class ReadBarrier {
   // Takes a ticket and waits until it has passed.
   Task<> Pass();
 
+  // True if a round on the members of `stream` proves as much as one of this barrier.
+  bool CanDelegateTo(StreamId stream) const;
+  // Returns the stream of the next round, unless that is `known_stream` or there is none.
+  std::optional<BarrierStream> ProposeStream(StreamId known_stream);
+
  private:
   struct PairRound {
     uint64_t number = 0;
@@ -35,11 +44,11 @@ class ReadBarrier {
 
   // Several instances run. Each starts new rounds until its latest one has passed.
   Task<> RunRounds();
-  void EndPairRound(const PairRound& round, const Result<EmptyResponse>& confirmed);
+  void EndPairRound(const PairRound& round, const Result<>& confirmed);
   Task<> RunMetadataRound(uint64_t round);
   void CompleteRound(uint64_t round);
   const Stream* SelectStream();
-  PendingCall<EmptyResponse> SendConfirmation(const Stream& stream, size_t member) const;
+  Future<Result<>> ConfirmEpoch(const Stream& stream) const;
 
   VolumeContext& volume_;
   StateCommitter& committer_;

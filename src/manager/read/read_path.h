@@ -18,7 +18,7 @@ namespace spindown::manager {
 // Serves the reads of one volume from the cache, or else from the best copy. A miss that needs a
 // home also reads the rest of its cache blocks and some read-ahead, if that needs no other disk.
 // A long sequence is prefetched, so that its reads hit the cache. The read barrier overlaps the
-// disk read. Requires a recovered volume.
+// disk read, unless the gateway runs it. Requires a recovered volume.
 class ReadPath {
  public:
   ReadPath(const VolumeCopies& copies, VolumeCache& cache, VolumeMetrics& metrics,
@@ -32,7 +32,7 @@ class ReadPath {
         barrier_(barrier) {}
 
   // Each queue serves the read with the highest `age` first, so a resent one keeps its position.
-  void Read(ByteRange range, Reply<ReadVolumeResponse> reply, Duration age);
+  void Read(const ReadVolumeRequest& request, Reply<ReadVolumeResponse> reply);
 
  private:
   struct ClientRead {
@@ -67,7 +67,7 @@ class ReadPath {
     uint64_t prefetch_end = 0;
   };
 
-  Task<> ServeRead(ByteRange range, TimePoint issue_time, Reply<ReadVolumeResponse> reply);
+  Task<> ServeRead(ReadVolumeRequest request, Reply<ReadVolumeResponse> reply);
   // Returns false if the read has waited for too long.
   Task<bool> AwaitLimiter(uint64_t size, TimePoint issue_time);
   Task<ReadResult> ServeMiss(ClientRead& read, uint64_t sequential_length);

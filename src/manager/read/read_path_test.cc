@@ -206,6 +206,41 @@ TEST_F(ReadPathTest, ReadDoesNotWaitForTheEndOfASlowBarrierRound) {
   EXPECT_TRUE(second_read.is_ready());
 }
 
+TEST_F(ReadPathTest, BarrierIsDelegatedOnlyToAnOpenStream) {
+  config_.node.cache_size = kMiB;
+  StartCluster();
+  Write(kBlock, 'a');
+  const BarrierStream stream = Call(ReadVolumeRequest{.range = kBlock})->proposed_stream.value();
+  EXPECT_EQ(stream.members[0].address, GetNodeAddress(3));
+  EXPECT_EQ(stream.members[1].node, 4);
+  const ReadVolumeRequest request{
+      .range = kBlock, .barrier_stream = stream.id, .is_barrier_started = true};
+  EXPECT_EQ(Call(request)->open_stream, stream.id);
+
+  directive_.log_pairs.erase(directive_.log_pairs.begin());
+  ASSERT_TRUE(WaitUntil([&] {
+    return std::ranges::count(GetReport().open_streams, stream.id, &StreamProgress::stream) == 0;
+  }));
+  const Result<ReadVolumeResponse> response = Call(request);
+  EXPECT_EQ(response->open_stream, 0);
+  EXPECT_EQ(response->proposed_stream.value().members[0].node, 5);
+}
+
+TEST_F(ReadPathTest, FailedReadDoesNotDelegateItsBarrier) {
+  StartWithReclaimedBlock();
+  const StreamId stream =
+      Call(ReadVolumeRequest{.range = {kRunSize, 512}})->proposed_stream.value().id;
+  for (const NodeId node : {1, 2}) CorruptSector(node, 'a');
+  for (const NodeId node : {3, 5}) GetProcess(node).Pause();
+  metadata_.SetFaults({.is_unavailable = true});
+  const auto read = Send(
+      ReadVolumeRequest{.range = kBlock, .barrier_stream = stream, .is_barrier_started = true});
+  world_.RunFor(1min);
+  ASSERT_FALSE(read.is_ready());
+  GetProcess(3).Resume();
+  EXPECT_TRUE(HasError(world_.RunToCompletion(read), ErrorCode::kIoError));
+}
+
 TEST_F(ReadPathTest, BarrierUsesTheMetadataStoreIfNoPairAnswers) {
   StartWithReclaimedBlock();
   GetProcess(3).Pause();

@@ -77,7 +77,8 @@ class ClusterView {
   DiskStatus& GetDisk(DiskId id);
   std::vector<DiskId> ListDisks() const;
   const FailureDomainMap& domains() const { return domains_; }
-  // Empty for an unknown node.
+  // Both are empty for an unknown node.
+  std::string_view GetAddress(NodeId node) const;
   std::string_view GetRack(NodeId node) const;
   // Requires a node that has run.
   std::string_view GetAddress(NodeId node) const { return nodes_[node].address; }

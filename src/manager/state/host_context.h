@@ -10,6 +10,7 @@
 #include "manager/state/cluster_view.h"
 #include "manager/state/io_tuning.h"
 #include "manager/state/node_record_cache.h"
+#include "rpc/epoch_confirmer.h"
 #include "runtime/rate_limiter.h"
 #include "runtime/semaphore.h"
 
@@ -45,6 +46,7 @@ struct HostContext : ManagerHostOptions {
   IoTuning tuning;  // For the cache, which holds the blocks of all disks.
   BlockCache cache;
   CacheBudget memory;
+  EpochConfirmer epoch_confirmer{runtime};
 
   RateLimiter relog_rate;  // Of re-logging that nothing waits for.
   RateLimiter reclaim_rate;
