@@ -85,6 +85,7 @@ class RangeReader {
 
   SourceReads SendReads();
   SourceRead SendRead(const Source& source);
+  void RecordStorageHop(TimePoint send_time, std::optional<Duration> handling_time) const;
   void RecordSpinUp(SourceRead& read);
   void RecordWakeReason(ByteRange range, DiskId disk);
   bool ShouldAbandon(SourceRead& read);
