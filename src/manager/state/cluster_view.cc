@@ -45,10 +45,6 @@ std::vector<DiskId> ClusterView::SetUnreachableNodes(std::span<const NodeId> nod
   return changed_disks;
 }
 
-std::string_view ClusterView::GetAddress(NodeId node) const {
-  return node < nodes_.size() ? nodes_[node].address : std::string_view();
-}
-
 std::string_view ClusterView::GetRack(NodeId node) const {
   return node < nodes_.size() ? nodes_[node].rack : std::string_view();
 }

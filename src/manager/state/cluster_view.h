@@ -77,8 +77,7 @@ class ClusterView {
   DiskStatus& GetDisk(DiskId id);
   std::vector<DiskId> ListDisks() const;
   const FailureDomainMap& domains() const { return domains_; }
-  // Both are empty for an unknown node.
-  std::string_view GetAddress(NodeId node) const;
+  // Empty for an unknown node.
   std::string_view GetRack(NodeId node) const;
   // Requires a node that has run.
   std::string_view GetAddress(NodeId node) const { return nodes_[node].address; }

@@ -140,7 +140,7 @@ void ManagerPlanner::UpdateColocations(const ClusterModel& model, size_t max_cou
   for (const auto& [id, volume] : model.volumes) {
     const auto found = colocations_.find(id);
     const bool is_colocated = found != colocations_.end();
-    const NodeId current_host = is_colocated ? found->second.node : volume.observation->manager;
+    const NodeId current_host = is_colocated ? found->second.node : volume.manager;
     if (const NodeId node = FindServingHost(model, volume, current_host, is_eligible)) {
       candidates.push_back({&volume, node, node == current_host});
     }
