@@ -42,6 +42,9 @@ temporary switches in one binary. Reads, in ms. Shared rounds are on in every ro
   average of 150. With and without the gateway's barrier: 18,100 to 25,800 and 17,400 to 22,200 reads/s at depth 32, and
   1,900 to 6,300 and 3,100 to 3,900 at depth 1. At depth 1 the gateway's CPU time rose from 34-53 to 68-72 µs a read, since it now sends the rounds.
 
+With both changes, four further seeds (31 to 34, `--start-hour 57.5 --hours 0.5`) hold both latency gates on the slow network: a read p99 of 17.4 to
+18.4 ms and a write p99 of 15.2 to 19.9 ms. There, about 15,000 reads of a run wait 4 ms for the loggers and also ask the manager.
+
 Energy: the same cluster with `--start-hour 48 --hours 24 --load-factor 0.5`, seeds 11 / 12. One point is 6.8 W of disks. The second row also has
 the pipelined log writer. No whole week was run.
 
