@@ -73,30 +73,27 @@ Result<> CheckPlacement(const ClusterObservation& cluster, const FailureDomainMa
   return {};
 }
 
-}  // namespace
-
-Result<> CheckEvacuationFits(const ClusterState& state, const Planner& planner,
-                             const NodeRecord& marked_node) {
-  ClusterObservation cluster = state.observation();
+Result<> CheckFit(PowerPolicy& policy, const ClusterObservation& current,
+                  const NodeRecord& marked_node) {
+  ClusterObservation cluster = current;
   cluster.nodes.at(marked_node.id).record = marked_node;
   SPINDOWN_RETURN_IF_ERROR(CheckNodeCount(cluster));
-  MoveMarkedHomes(*planner.MakeScratchPolicy(), cluster);
+  MoveMarkedHomes(policy, cluster);
 
-  const FailureDomainMap& domains = state.domains();
-  for (const auto& [id, volume] : state.volumes()) {
+  FailureDomainMap domains;
+  for (const auto& [id, node] : current.nodes) domains.SetNode(node.record);
+  for (const auto& [id, volume] : current.volumes) {
     SPINDOWN_RETURN_IF_ERROR(
-        CheckPlacement(cluster, domains, volume.record(), cluster.volumes.at(id).record));
+        CheckPlacement(cluster, domains, volume.record, cluster.volumes.at(id).record));
   }
   return {};
 }
 
-std::map<std::string, uint64_t> EstimateSingleCopySizes(const ClusterState& state,
-                                                        const Planner& planner,
-                                                        const NodeRecord& marked_node,
-                                                        StorageUnit unit) {
-  ClusterObservation cluster = state.observation();
+std::map<std::string, uint64_t> SumSingleCopySizes(PowerPolicy& policy, ClusterObservation cluster,
+                                                   const NodeRecord& marked_node,
+                                                   StorageUnit unit) {
   cluster.nodes.at(marked_node.id).record = marked_node;
-  MoveMarkedHomes(*planner.MakeScratchPolicy(), cluster);
+  MoveMarkedHomes(policy, cluster);
 
   const auto is_remaining = [&](DiskId disk) {
     return !IsDestroyed(cluster.nodes.at(disk.node).record, disk.index);
@@ -111,6 +108,24 @@ std::map<std::string, uint64_t> EstimateSingleCopySizes(const ClusterState& stat
     }
   }
   return sizes;
+}
+
+}  // namespace
+
+Future<Result<>> CheckEvacuationFits(Planner& planner, NodeRecord marked_node) {
+  return planner.StartScratchJob(
+      [node = std::move(marked_node)](PowerPolicy& policy, const ClusterObservation& cluster) {
+        return CheckFit(policy, cluster, node);
+      });
+}
+
+Future<std::map<std::string, uint64_t>> EstimateSingleCopySizes(Planner& planner,
+                                                                NodeRecord marked_node,
+                                                                StorageUnit unit) {
+  return planner.StartScratchJob([node = std::move(marked_node), unit](
+                                     PowerPolicy& policy, const ClusterObservation& cluster) {
+    return SumSingleCopySizes(policy, cluster, node, unit);
+  });
 }
 
 }  // namespace spindown

@@ -255,7 +255,7 @@ Task<Result<>> EvacuationService::StartEvacuation(EvacuationRequest request) {
 
   AddMark(marked, request);
   Result<> possible = CheckSourcesExist(unit);
-  if (possible) possible = CheckEvacuationFits(cluster_, planner_, marked);
+  if (possible) possible = co_await CheckEvacuationFits(planner_, marked);
   if (!possible) {
     co_return MakeError(possible.error().code, "cannot drain {}: {}", FormatStorageUnit(unit),
                         possible.error().message);
@@ -366,6 +366,11 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
   if (Result<> listed = co_await AddUnlistedLosses(unit, unlisted_losses); !listed) {
     co_return ForwardError(listed);
   }
+  // Nothing may suspend between finding the losses and checking them, so this comes first.
+  NodeRecord marked = node.record();
+  MarkGivenUp(marked, unit, NeedsShutdown(cluster_, node));
+  const auto single_copy_sizes =
+      co_await EstimateSingleCopySizes(planner_, std::move(marked), unit);
   std::vector<VolumeLoss> losses;
   std::optional<BootId> checked_boot_id;
   for (int attempt = 1;; ++attempt) {
@@ -381,7 +386,7 @@ Task<Result<std::vector<VolumeLoss>>> EvacuationService::DeclareDestroyed(Storag
                           FormatNodeName(unit.node));
     }
     MarkGivenUp(record, unit, NeedsShutdown(cluster_, node));
-    AddSingleCopySizes(EstimateSingleCopySizes(cluster_, planner_, record, unit), losses);
+    AddSingleCopySizes(single_copy_sizes, losses);
     auto comparisons = CheckDestruction(cluster_, unit, losses, allows_single_copy);
     if (!comparisons) co_return ForwardError(comparisons);
     const Result<> stored =

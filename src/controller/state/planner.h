@@ -50,6 +50,14 @@ class Planner {
   // See PowerPolicy.
   Future<PowerPlan> PreviewCap(PowerCap cap);
   Future<std::vector<HomeMove>> PlanMoves(std::vector<DiskId> lost_disks);
+  // Calls job(policy, cluster) like PolicyWorker::StartJob, for planning a hypothetical cluster.
+  // `policy` is a new instance without history.
+  template <typename Job>
+  auto StartScratchJob(Job job) {
+    return worker_.StartJob(
+        [owned_job = std::move(job), policy = std::shared_ptr(options_.make_policy(config_))](
+            PolicyWorker::Context& context) { return owned_job(*policy, context.observation); });
+  }
 
   SpaceAllocator& space() { return space_; }
   bool has_waiters() const { return !planned_.empty() || !state_changed_.empty(); }
@@ -57,8 +65,6 @@ class Planner {
   uint64_t plan_count() const { return plan_count_; }
   // The plans with a higher count reflect every change so far.
   uint64_t started_plan_count() const { return started_plan_count_; }
-  // Returns a new instance without history, for planning a hypothetical cluster.
-  std::unique_ptr<PowerPolicy> MakeScratchPolicy() const { return options_.make_policy(config_); }
   const std::string& policy_name() const { return config_.policy.name; }
   bool is_policy_overridden() const { return policy_name() != configured_policy_name_; }
   const PowerPlan& plan() const { return *plan_; }
