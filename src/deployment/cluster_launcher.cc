@@ -225,8 +225,9 @@ Result<> ClusterLauncher::WaitForVolumes() {
       }
     }
     if (example.empty() &&
-        summary.at("state_counts").at("recovering") <= summary.at("lost_record_count"))
+        summary.at("state_counts").at("recovering") <= summary.at("lost_record_count")) {
       return {};
+    }
     return MakeError(ErrorCode::kUnavailable, "{} is recovering; see `spindown status`",
                      example.empty() ? "a volume" : example);
   }));

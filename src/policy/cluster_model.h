@@ -167,8 +167,9 @@ struct ClusterModel {
 // Calls visit(disk, read_share) once for each disk that serves a home group.
 template <typename Visitor>
 void VisitServingDisks(const ClusterModel& model, const VolumeModel& volume, Visitor visit) {
-  for (const ServingDisk& disk : volume.serving_disks)
+  for (const ServingDisk& disk : volume.serving_disks) {
     visit(model.GetDisk(disk.id), disk.read_share);
+  }
 }
 
 }  // namespace spindown

@@ -193,8 +193,9 @@ std::vector<Alert> ListAlerts(const Leader& leader, const EtcdHealth& etcd_healt
     if (!node.record().is_removed) AddNodeAlerts(leader, node, alerts);
   }
   for (const VolumeId id : volume_ids) {
-    if (const VolumeEntry* const volume = leader.cluster().FindVolume(id))
+    if (const VolumeEntry* const volume = leader.cluster().FindVolume(id)) {
       AddVolumeAlerts(leader.view(), *volume, alerts);
+    }
   }
   AddStorageAlerts(leader, alerts);
   return alerts.TakeSorted();

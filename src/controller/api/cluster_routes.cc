@@ -149,8 +149,9 @@ Task<Result<HttpResponse>> GetStatus(const ApiCall& call) {
   const auto limit =
       ReadQueryParameter<uint64_t>(call.target, "volume_limit", UINT64_MAX, ParseUnsigned);
   if (!limit) co_return ForwardError(limit);
-  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed)
+  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed) {
     co_return ForwardError(refreshed);
+  }
   const bool is_cached = *ReadQuerySwitch(call.target, "cached", "false", "true");
   const auto summary = co_await SummarizeVolumes(call, is_cached);
   if (!summary) co_return ForwardError(summary);

@@ -23,8 +23,9 @@ Result<const VolumeEntry*> GetVolume(const Leader& leader, const ApiCall& call) 
 }
 
 Task<Result<HttpResponse>> ListVolumes(const ApiCall& call) {
-  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed)
+  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed) {
     co_return ForwardError(refreshed);
+  }
   const auto filter = call.target.query.find("name_contains");
   const std::string part =
       filter == call.target.query.end() ? "" : absl::AsciiStrToLower(filter->second);
@@ -59,8 +60,9 @@ Task<Result<HttpResponse>> ShowVolume(const ApiCall& call) {
   const Result<const VolumeEntry*> volume = GetVolume(*call.controller.leader(), call);
   if (!volume) co_return ForwardError(volume);
   const auto pending_list = call.controller.leader()->ListConnections((*volume)->id());
-  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed)
+  if (const Result<> refreshed = co_await AwaitReports(call); !refreshed) {
     co_return ForwardError(refreshed);
+  }
   const Result<VolumeConnectionList> list = co_await pending_list;
 
   const Result<Leader*> leader = call.GetLeader();

@@ -126,8 +126,9 @@ Task<Result<std::shared_ptr<const VolumeSummary>>> SummarizeVolumes(const ApiCal
   const uint64_t term = (*leader)->store().term();
   const TimePoint start_time = (*leader)->environment().GetTime();
   VolumeSummaryCache& cache = call.summary_cache;
-  if (allows_cached && cache.term == term && start_time < cache.expiry_time)
+  if (allows_cached && cache.term == term && start_time < cache.expiry_time) {
     co_return cache.summary;
+  }
   const auto summary = std::make_shared<VolumeSummary>();
   const Result<> scanned =
       co_await ScanVolumes(call, 0, [&](const Leader& current, const VolumeEntry& volume) {

@@ -14,6 +14,17 @@ constexpr const char* kDeletionKey = "deletion";
 constexpr size_t kMaxGroupOperationCount = Transaction::kMaxOperationCount - 8;
 constexpr size_t kMaxGroupSize = 512 * kKiB;
 
+template <typename KeyReader>
+Task<Result<bool>> HasFailedCondition(const std::vector<Transaction::Comparison>& conditions,
+                                      KeyReader read_key) {
+  for (const Transaction::Comparison& condition : conditions) {
+    const Result<KeyValue> current = co_await read_key(condition.key);
+    if (!current) co_return ForwardError(current);
+    if (current->revision != condition.expected_revision) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<Result<>> LeaderStore::ConfirmTerm() {
@@ -42,18 +53,17 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
   const std::string key = is_deletion ? transaction.deletes.front() : transaction.puts.front().key;
   if (!transaction.deletes.empty()) transaction.puts.push_back({kDeletionKey, ""});
   const std::vector<Transaction::Comparison> conditions = transaction.comparisons;
+  const auto read_key = [this](const std::string& name) {
+    return Retry([this, name] { return metadata_.Get(name); });
+  };
   std::optional<Revision> compared_revision;
   for (int attempt = 0;; ++attempt) {
     if (attempt > 1) co_await runtime_.clock.SleepFor(kRetryDelay);
     // Read before `key`, because an earlier attempt may itself have changed these keys.
-    bool has_failed_condition = false;
-    for (const Transaction::Comparison& condition : conditions) {
-      if (attempt == 0 || has_failed_condition) break;
-      const Result<KeyValue> current = co_await Retry([&] { return metadata_.Get(condition.key); });
-      if (!current) co_return ForwardError(current);
-      has_failed_condition = current->revision != condition.expected_revision;
-    }
-    const Result<KeyValue> entry = co_await Retry([&] { return metadata_.Get(key); });
+    Result<bool> has_failed_condition = false;
+    if (attempt > 0) has_failed_condition = co_await HasFailedCondition(conditions, read_key);
+    if (!has_failed_condition) co_return ForwardError(has_failed_condition);
+    const Result<KeyValue> entry = co_await read_key(key);
     if (!entry) co_return ForwardError(entry);
     const bool has_new_value =
         is_deletion ? entry->revision == 0 : entry->value == transaction.puts.front().value;
@@ -61,14 +71,14 @@ Task<Result<Revision>> LeaderStore::Write(Transaction transaction) {
       runtime_.probes.RecordHit("controller.unknown_commit_was_applied");
       co_return entry->revision;
     }
-    if (has_failed_condition) {
+    if (*has_failed_condition) {
       co_return MakeError(ErrorCode::kConflict, "a condition of the write to {} has failed", key);
     }
     compared_revision = entry->revision;
     transaction.comparisons = conditions;
     transaction.comparisons.push_back({key, entry->revision});
     if (entry->revision == 0) {
-      const Result<KeyValue> deletion = co_await Retry([&] { return metadata_.Get(kDeletionKey); });
+      const Result<KeyValue> deletion = co_await read_key(kDeletionKey);
       if (!deletion) co_return ForwardError(deletion);
       transaction.comparisons.push_back({kDeletionKey, deletion->revision});
     }

@@ -147,8 +147,9 @@ void DirectivePublisher::PublishVolume(VolumeId id) {
   Publication& publication = publications_.at(node->id());
   std::vector<VolumeDirective>& directives = publication.directive.volumes;
   auto position = find_position(directives);
-  if (position == directives.end() || position->volume != id)
+  if (position == directives.end() || position->volume != id) {
     position = directives.emplace(position);
+  }
   VolumeDirective directive{.volume = id,
                             .epoch = volume->epoch.epoch,
                             .record_revision = volume->record_revision,

@@ -25,7 +25,7 @@ namespace spindown {
 //  4. For a removal, commit `is_removed`, comparing the revision of the marked record.
 //  5. Shut the server down. Caps count it until that clears `is_removal_pending`.
 //
-// Marks change, and steps 3 and 4 run, only under the placement mutex.
+// Marks change, and steps 3 and 4 run, only under VolumeLocks::LockAll.
 class EvacuationService {
  public:
   EvacuationService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,

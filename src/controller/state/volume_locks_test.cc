@@ -8,12 +8,14 @@ using VolumeLocksTest = ControllerFixture;
 TEST_F(VolumeLocksTest, UpdatesOfDifferentVolumesShareCommits) {
   std::vector<VolumeId> volumes;
   volumes.reserve(50);
-  for (int index = 0; index < 50; ++index)
+  for (int index = 0; index < 50; ++index) {
     volumes.push_back(CreateVolume(fmt::format("v{}", index)));
+  }
   std::vector<Future<Result<>>> updates;
   updates.reserve(volumes.size());
-  for (const VolumeId id : volumes)
+  for (const VolumeId id : volumes) {
     updates.push_back(GetLeader().UpdateVolume(id, {.iops_limit = id}));
+  }
   std::set<Revision> revisions;
   for (size_t index = 0; index < volumes.size(); ++index) {
     ASSERT_TRUE(Await(updates[index]));

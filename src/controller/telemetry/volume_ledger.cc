@@ -123,8 +123,9 @@ Task<Result<>> VolumeLedger::AddStoredDay(int64_t day, std::map<VolumeId, Volume
       const auto [entry, is_new] = volumes.try_emplace(id);
       entry->second.energy.Add(energy);
       if (!is_new) return;
-      if (const auto name = names_.find(id); name != names_.end())
+      if (const auto name = names_.find(id); name != names_.end()) {
         entry->second.name = name->second.name;
+      }
       entry->second.is_deleted = cluster_.FindVolume(id) == nullptr;
     });
     if (pages->size() > 1) co_await TimeSlicer(clock_).Yield();

@@ -99,6 +99,7 @@ Task<Result<>> SnapshotService::CreateSnapshots(std::vector<SnapshotName> names)
 Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& names,
                                            Duration hold_timeout) {
   std::vector<std::string> volume_names;
+  volume_names.reserve(names.size());
   for (const SnapshotName& name : names) volume_names.push_back(name.volume_name);
   const VolumeLocks::Guard guard = co_await LockVolumesByName(cluster_, std::move(volume_names));
   std::vector<const VolumeEntry*> volumes;
@@ -119,8 +120,9 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
         {names[index].snapshot_name, cut->versions[index], record.size, time});
   }
   const auto written = co_await cluster_.WriteVolumeRecords(std::move(records), cut->conditions);
-  if (HasError(written, ErrorCode::kLimitExceeded))
+  if (HasError(written, ErrorCode::kLimitExceeded)) {
     co_return MakeOversizedCutError(written.error());
+  }
   if (!written) co_return MakeError(ErrorCode::kUnavailable, "{}", written.error().message);
   for (const SnapshotName& name : names) {
     events_.RecordEvent("snapshot_created", name.volume_name, name.Format());
@@ -147,8 +149,9 @@ Task<Result<>> SnapshotService::AddStores(std::span<const VolumeEntry* const> vo
   }
   if (records.empty()) co_return {};
   const auto written = co_await cluster_.WriteVolumeRecords(std::move(records));
-  if (HasError(written, ErrorCode::kLimitExceeded))
+  if (HasError(written, ErrorCode::kLimitExceeded)) {
     co_return MakeOversizedCutError(written.error());
+  }
   if (!written) co_return ForwardError(written);
   co_return {};
 }

@@ -28,7 +28,7 @@ struct Cut {
 
 // Chooses a version of each volume, such that no write in the cut began after one outside of it
 // was acknowledged or read. Fails with kTimeout if `hold_timeout` was too short, and otherwise with
-// kUnavailable. Requires the placement mutex, and volumes with a snapshot store.
+// kUnavailable. Requires the locks of the volumes, and their snapshot stores.
 Task<Result<Cut>> CutVolumes(const LeaderEnvironment& environment, LeaderStore& store,
                              std::span<const VolumeEntry* const> volumes, uint64_t cut_id,
                              Duration hold_timeout);

@@ -58,8 +58,9 @@ void WeeklySchedule::UpdateForecast(int64_t lead_slot) {
   is_time_known_ = daily_level != kUnobserved;
   is_daily_level_busy_ = daily_level >= kBusy;
   forecast_.reset();
-  if (forecast_level >= kBusy)
+  if (forecast_level >= kBusy) {
     forecast_ = std::exp2((forecast_level - kBusy) / kLevelsPerDoubling) - 1;
+  }
 }
 
 void WeeklySchedule::MarkBusy(WallTime time) {

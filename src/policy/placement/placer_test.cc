@@ -7,8 +7,9 @@ class PlacerTest : public PolicyFixture {
  protected:
   static std::vector<DiskId> ListDisks(const std::vector<RunPlacement>& runs) {
     std::vector<DiskId> disks;
-    for (const RunPlacement& run : runs)
+    for (const RunPlacement& run : runs) {
       disks.insert(disks.end(), run.disks.begin(), run.disks.end());
+    }
     return disks;
   }
 };

@@ -203,7 +203,9 @@ void SpaceMap::CountVolume(const VolumeUsage& usage, int sign) {
   }
   for (const auto& [nodes, size] : usage.mirrored_sizes) {
     auto& sizes = nodes_[nodes.first].mirrored_sizes;
-    if ((sizes[nodes.second] += sign * size) == 0) sizes.erase(nodes.second);
+    uint64_t& total_size = sizes[nodes.second];
+    total_size += sign * size;
+    if (total_size == 0) sizes.erase(nodes.second);
   }
 }
 

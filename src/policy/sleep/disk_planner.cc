@@ -81,6 +81,21 @@ bool UsesOnlyServingDisks(const ClusterModel& model, const VolumeModel& volume) 
          std::ranges::all_of(volume.serving_disks, can_serve);
 }
 
+void MarkHomes(const ClusterModel& model, const VolumeModel& volume, DiskTable<DiskUse>& uses) {
+  const VolumeStates::Volume& state = model.GetState(volume);
+  if (UsesOnlyServingDisks(model, volume)) {
+    for (const ServingDisk& disk : volume.serving_disks) {
+      MarkServingDisk(model, volume, disk.id, state.cause, uses[disk.id]);
+    }
+  } else {
+    for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
+  }
+  if (!state.has_sustained_writes) return;
+  for (const HomeDiskReport& report : volume.observation->report.home_disks) {
+    if (report.pending_bytes > 0) uses[report.disk].takes_sustained_writes = true;
+  }
+}
+
 // Reads of data that the serving homes still lack go to the logs, which must then spin too.
 void MarkUnreclaimedLogs(const ClusterModel& model, const VolumeModel& volume,
                          DiskTable<DiskUse>& uses) {
@@ -167,20 +182,7 @@ DiskTable<DiskUse> PlanDiskUses(const ClusterModel& model) {
       uses[disk.id].is_needed_for_homes = model.decisions.reclaim.disks[disk.id].is_urgent;
     }
   }
-  for (const auto& [id, volume] : model.volumes) {
-    const VolumeStates::Volume& state = model.GetState(volume);
-    if (UsesOnlyServingDisks(model, volume)) {
-      for (const ServingDisk& disk : volume.serving_disks) {
-        MarkServingDisk(model, volume, disk.id, state.cause, uses[disk.id]);
-      }
-    } else {
-      for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
-    }
-    if (!state.has_sustained_writes) continue;
-    for (const HomeDiskReport& report : volume.observation->report.home_disks) {
-      if (report.pending_bytes > 0) uses[report.disk].takes_sustained_writes = true;
-    }
-  }
+  for (const auto& [id, volume] : model.volumes) MarkHomes(model, volume, uses);
   for (const auto& [id, volume] : model.volumes) {
     if (!volume.has_pending_bytes) continue;
     if (model.IsAwake(volume) || IsOverStallBudget(model, volume)) {

@@ -142,8 +142,9 @@ HomeDemands PlanNodeDemands(const ClusterModel& model) {
   for (const auto& [id, volume] : model.volumes) {
     for (const ServingDisk& disk : volume.serving_disks) DemandServer(model, volume, disk, result);
     if (MayNeedOtherHomes(model, volume)) {
-      for (const HomeGroup& group : volume.layout.groups)
+      for (const HomeGroup& group : volume.layout.groups) {
         DemandOtherHomes(model, volume, group, result);
+      }
     }
     if (volume.has_regular_report) continue;
     DemandUnverifiedHomes(model, volume, result);
