@@ -38,7 +38,7 @@ class CheckedPolicy final : public PowerPolicy {
     const PowerPlan& plan = policy_->UpdatePlan(cluster);
     const std::string difference = FindDifference(plan, reference_->UpdatePlan(cluster));
     if (!difference.empty()) {
-      options_.report_violation("the incremental plan differs from the full one in " + difference);
+      options_.report_violation("plan: it differs from the full one in " + difference);
     }
     return plan;
   }
@@ -74,7 +74,7 @@ class CheckedPolicy final : public PowerPolicy {
     if (leader == nullptr || leader->observation().time != copy.time) return;
     const auto encode = [](const auto& entry) { return EncodeObservation(entry.second); };
     if (!std::ranges::equal(copy.volumes, leader->observation().volumes, {}, encode, encode)) {
-      options_.report_violation("the policy's copy of the volumes lacks a change");
+      options_.report_violation("plan: the policy's copy of the volumes lacks a change");
     }
   }
 

@@ -21,7 +21,7 @@ build_target() {
 }
 
 expect_broken_promise() {
-  local pattern='^seed [0-9]*: \(P[1-4]\|cap\|overload\)'
+  local pattern='^seed [0-9]*: \(P[1-4]\|cap\|plan\|overload\)'
   build_target spindown
   build/develop/spindown simulate-faults --count "$seed_count" --jobs "$job_count" \
     >/dev/null 2>violations.txt || true
