@@ -17,6 +17,10 @@ is unchanged.
 **Rejected or failed.** Letting a majority serve under a cap was rejected, because that restores the stale reads of row
 B3. Exchanging during the boots powered off nodes just before the wait ended.
 
+**The last witness.** The wait ends with one node missing. When that was a logger, the last homes of `latency` volumes kept their
+slots, and its recovery waited for the end of the cap (`WitnessExchangeTest` case 17, after a change of the placement). The last node
+without streams now boots after the loggers, if they leave a slot.
+
 **Cost.** A shutdown and a boot for each round of exchanges.
 
 **Open.** If servers with streams occupy every slot, no node can boot without exceeding the cap or powering off a live log

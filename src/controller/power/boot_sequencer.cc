@@ -68,10 +68,24 @@ bool IsBootableWitness(const NodeEntry& node) {
 }
 
 // A logger cannot give up its slot in a cap before the cold start ends, so it boots after the
-// witnesses that can. A lower rank boots first.
-int RankWitness(const NodeEntry& node) {
-  if (!node.observation.is_missing_witness) return 2;
-  return node.SumOccupancy().stream_count > 0 ? 1 : 0;
+// witnesses that can, unless `should_defer_others`. A lower rank boots first.
+int RankWitness(const NodeEntry& node, bool should_defer_others) {
+  if (!node.observation.is_missing_witness) return 3;
+  if (node.SumOccupancy().stream_count > 0) return 1;
+  return should_defer_others ? 2 : 0;
+}
+
+// A cold start can end without its last witness, and a recovery needs its loggers. That witness
+// should therefore be no logger, if the loggers leave it a slot in case it is needed.
+bool ShouldDeferLastWitness(const ClusterState& cluster, const PowerCap& cap,
+                            const std::vector<NodeEntry*>& candidates) {
+  const size_t logger_count = std::ranges::count_if(cluster.nodes(), [](const auto& entry) {
+    return entry.second.SumOccupancy().stream_count > 0;
+  });
+  const size_t other_count = std::ranges::count_if(candidates, [](const NodeEntry* node) {
+    return RankWitness(*node, /*should_defer_others=*/false) == 0;
+  });
+  return other_count == 1 && !cap.max_watts && logger_count < cap.max_machine_count;
 }
 
 // True if a reset of `node` adds nothing to what `cap` limits. A boot does add watts.
@@ -432,8 +446,10 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
   }
   if (candidates.empty()) return nullptr;
   const std::set<NodeId> awaited = FindAwaitedNodes(cluster_);
+  const bool should_defer =
+      limits_.cap() && ShouldDeferLastWitness(cluster_, *limits_.cap(), candidates);
   std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {
-    return std::tuple(limits_.cap() ? RankWitness(*node) : 0, !HasPriority(*node),
+    return std::tuple(limits_.cap() ? RankWitness(*node, should_defer) : 0, !HasPriority(*node),
                       node->power_state() == NodePowerState::kFailed,
                       !awaited.contains(node->id()));
   });
