@@ -57,8 +57,6 @@ Task<> Election::Campaign() {
 // After a longer gap this process was probably cut off itself, so the renewal counts as new.
 void Election::RecordRenewal(TimePoint previous_read_time) {
   const TimePoint now = runtime_.clock.GetTime();
-  // Without a version, the copy cannot be ordered with a restore that the leader can now store.
-  if (inherited_emergency_.emergency_version == 0) inherited_emergency_ = {};
   const TimePoint renewal_time = now - previous_read_time < timeout_ ? previous_read_time : now;
   leader_activity_time_ = std::max(leader_activity_time_, renewal_time);
 }
@@ -139,11 +137,6 @@ Task<> Election::ReadRefusal() {
 
 void Election::SetLeader(Stored<LeaderRecord> leader) {
   if (leader.revision == leader_.revision) return;
-  // A claim of this process can be applied although it has timed out.
-  const bool is_own_successor = leader.record.term == leader_.record.term + 1 &&
-                                leader.record.address == runtime_.network.GetLocalAddress();
-  // Without a version, the copy cannot be ordered with the requests of another leader.
-  if (!is_own_successor && inherited_emergency_.emergency_version == 0) inherited_emergency_ = {};
   leader_ = std::move(leader);
   const TimePoint now = runtime_.clock.GetTime();
   leader_activity_time_ = now;

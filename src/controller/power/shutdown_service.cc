@@ -70,9 +70,7 @@ ProbeLeaderResponse ShutdownService::DescribeUnsavedEmergency() const {
 }
 
 bool ShutdownService::InheritEmergency(const ProbeLeaderResponse& copy) {
-  const bool is_outdated =
-      copy.emergency_version != 0 && copy.emergency_version <= order_.version();
-  if (copy.unsaved_emergency.empty() || is_outdated) return false;
+  if (copy.emergency_version <= order_.version()) return false;
   const auto inherited =
       DecodeRecord<EmergencyRecord>({.value = copy.unsaved_emergency, .revision = 1});
   if (!inherited) return false;
