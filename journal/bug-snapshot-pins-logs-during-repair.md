@@ -11,4 +11,5 @@ bypassed, because a catch-up could overwrite units while no home is readable to 
 **Fix.** Open. Without that condition the test and 200 seeds passed, but nothing would then protect the snapshot in such
 a catch-up, so the change was dropped. The preservation would have to read from a bypassed home and its replacement.
 
-**Test.** `tests/simulator/test_repair_with_small_logs.py`; the case with a snapshot is expected to fail.
+**Test.** `tests/simulator/test_repair_with_small_logs.py`; the case with a snapshot is expected to fail. Since direct copies and the pacing
+of writers, the repair of 100 GiB ends before any write times out, so that case has 300 GiB.

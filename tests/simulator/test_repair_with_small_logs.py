@@ -7,21 +7,30 @@ import pytest
 
 from harness.commands import run_spindown
 
-VOLUME_SIZE = 100 << 30
 WRITE_SIZE = 16384
 SNAPSHOT_PINS_LOGS = pytest.mark.xfail(
     strict=True, reason="snapshot-pins-logs-during-repair: no lost home of a snapshot is bypassed"
 )
 
 
-@pytest.mark.parametrize("backup", ["none", pytest.param("incremental", marks=SNAPSHOT_PINS_LOGS)])
-def test_no_write_is_refused_during_a_repair(tmp_path, backup):
+@pytest.mark.parametrize(
+    "size_gib, backup",
+    [
+        (100, "none"),
+        (100, "incremental"),
+        # This copy outlasts manager.request_timeout_seconds by far.
+        (300, "none"),
+        pytest.param(300, "incremental", marks=SNAPSHOT_PINS_LOGS),
+    ],
+)
+def test_no_write_is_refused_during_a_repair(tmp_path, size_gib, backup):
+    volume_size = size_gib << 30
     generator = random.Random(1)
     trace = "".join(
-        f"0,W,{generator.randrange(0, VOLUME_SIZE, WRITE_SIZE)},{WRITE_SIZE},{time_us}\n"
+        f"0,W,{generator.randrange(0, volume_size, WRITE_SIZE)},{WRITE_SIZE},{time_us}\n"
         for time_us in range(0, 1_500_000_000, 50_000)
     )
-    inputs = {"trace": trace, "volumes": f"0,{VOLUME_SIZE}\n", "events": "300000000,fail_disk,0\n"}
+    inputs = {"trace": trace, "volumes": f"0,{volume_size}\n", "events": "300000000,fail_disk,0\n"}
     arguments = ["--nodes=4", "--disks-per-node=1", "--set=disk.log_capacity=64M"]
     for name, contents in inputs.items():
         (tmp_path / name).write_text(contents)
