@@ -25,7 +25,9 @@ def measure_repair(event: str, seed: int, options: list[str]) -> list[str | floa
         report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
         rows = list(csv.DictReader(timeline_path.read_text().splitlines()))
     assert report["lost_write_count"] == report["stale_read_count"] == 0
-    repair_seconds = report["repair_seconds"]
+    repair_seconds = report.get("repair_seconds")
+    if repair_seconds is None:
+        return [event, str(seed), "no complete repair", "", ""]
     rows = [
         row
         for row in rows

@@ -91,6 +91,7 @@ or a read that uses that home, by a counter in `Home` that a completed read comp
 | Migration, drain | The same steps, without releases. `HomeDropper` drops the source at the end. A migration now resumes after a failover. |
 | Rollback | The home becomes a placeholder, or stays outdated as today while some extent has no other verified holder. |
 | Snapshots | A source never has data of a unit that is not preserved, and `PreserveRange` precedes each watermark as today. Any holder can supply an old unit, so the ban on a bypass goes, and with it `snapshot-pins-logs-during-repair`. |
+| Accepted loss | The proof of a snapshot reads `HomeEntry::store_version` of a complete home. Each step ends with a `WriteHomeRequest`, which carries it. |
 | Lost ranges | A whole lost extent is one without a holder that is no placeholder. `lost-range-limit-blocks-rebuild` needs more: such an extent keeps its records logged instead of listing the gaps between them. |
 
 In `Run`, `min_watermark()` becomes `GetFloor(offset)`, and its old value remains as the minimum for runs without partial homes. Its users are `Recovery` (which
@@ -149,7 +150,7 @@ Each step leaves the product correct, and is in use when it lands.
 | Step | Gain by itself | Check |
 | --- | --- | --- |
 | 1. Direct copy | Speed | Built |
-| 2. Write stamps | Detects a rollback that a watermark misses | A mutation that omits the comparison |
+| 2. Write stamps | None: the watermark of a complete home already reveals each rollback that matters. Land it with step 3. | A mutation that omits the comparison |
 | 3. `ExtentSet`, floors and the step, for migrations only. Deletes `AdvanceNewHome`. | A migration resumes after a failure, and pins only the extents that it holds | A checker of invariants 1 and 3 against the disks' contents in each commit; mutations for the floor and the pin |
 | 4. Reads from partial homes; copy counts by extent | A partial target is a copy of its extents | `power_off_checker` and `status_checker` by extent |
 | 5. Releases. Repairs use steps, and runs with a replacement still finish by the old rules. | The three open issues | A mutation of `CheckExtentRelease`; the 50 MiB/s case of `replacement-homes.md` |
