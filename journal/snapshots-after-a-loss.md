@@ -28,7 +28,7 @@ A snapshot is also what an operator needs most after a loss, because the volume 
 
 A snapshot of version V is exact if all of these hold. `SnapshotProof` checks them.
 
-1. Every run has a kept home whose store version is at most D, and no remaining log record of the store is above D.
+1. Every run has a kept home whose store version is at most D, and no remaining log record above D belongs to the store or overlaps a lost range.
 2. Each run of the store is complete up to D.
 3. Each other run is complete up to V, and V is at most D.
 
@@ -53,6 +53,9 @@ belongs to a newer snapshot that is now lost: that is the same as its deletion.
 watermark above such a write, only after the unit's entry has committed. That entry would be at or below the home's store version, so by 1
 at or below D, so in the store. Hence the home has nothing above V in this unit, and omits no record because of a later write. By 3 the
 home and the logs have every record up to V. The read is exact.
+
+*A lost range* has no version, and the homes can have zeros in it. A write ends it only after its unit has an entry that records the loss. By 1
+each remaining such write is at or below D, and so is that entry.
 
 *Later writes* preserve a unit by the same read, and so keep the snapshot exact. The other homes are rebuilt from the kept one. A sector that
 a power cut has torn in the kept home fails its checksum, so its reads fail instead of returning other data.

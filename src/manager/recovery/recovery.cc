@@ -145,11 +145,11 @@ bool Recovery::ProveSnapshots(std::span<const KeptHome> kept_homes) {
   SnapshotProof proof(runs_, committer_.stored_state(), lacks_indexes);
   for (const auto& [stream_id, records] : records_) {
     for (const Redirect& record : records) {
-      if (runs_.HasRunAt(record.offset)) proof.AddRemainingRecord(record.offset, record.version);
+      if (runs_.HasRunAt(record.offset)) proof.AddRemainingRecord(record.range(), record.version);
     }
   }
   for (const auto& [key, record] : tail_records_) {
-    proof.AddRemainingRecord(record.range.offset, record.version);
+    proof.AddRemainingRecord(record.range, record.version);
   }
   runs_.SetUnprovenSnapshots(proof.ListUnprovenSnapshots(kept_homes));
   return std::ranges::includes(volume_.record().abandoned_snapshots, runs_.unproven_snapshots());

@@ -11,13 +11,15 @@ SnapshotProof::SnapshotProof(const RunTable& runs, const VolumeState& stored_sta
       lacks_stored_indexes_(lacks_stored_indexes),
       oldest_remaining_versions_(runs.size(), Version{UINT64_MAX}) {}
 
-void SnapshotProof::AddRemainingRecord(uint64_t offset, Version version) {
-  const size_t index = runs_.FindRunIndex(offset);
+void SnapshotProof::AddRemainingRecord(ByteRange range, Version version) {
+  const size_t index = runs_.FindRunIndex(range.offset);
   if (version <= runs_[index].min_watermark()) return;
   oldest_remaining_versions_[index] = std::min(oldest_remaining_versions_[index], version);
-  // An entry of the table can have outlived the data of its slot.
-  has_undecided_store_record_ |=
-      runs_[index].is_internal() && version > stored_state_.decided_version;
+  if (version <= stored_state_.decided_version) return;
+  // An entry of the table can have outlived the data of its slot. A write to a lost range can have
+  // outlived the entry that passes the loss on to a snapshot, and the homes can have zeros there.
+  may_need_undecided_store_record_ |=
+      runs_[index].is_internal() || !runs_.lost_ranges().FindPresent(range).empty();
 }
 
 Version SnapshotProof::GetCompleteVersion(size_t run_index, const KeptHome& kept) const {
@@ -38,7 +40,7 @@ Version SnapshotProof::GetCompleteVersion(size_t run_index, const KeptHome& kept
 std::vector<Version> SnapshotProof::ListUnprovenSnapshots(
     std::span<const KeptHome> kept_homes) const {
   const std::vector<Version>& versions = runs_.snapshot_versions();
-  if (has_undecided_store_record_) return versions;
+  if (may_need_undecided_store_record_) return versions;
   Version exact_version = stored_state_.decided_version;
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Version complete_version = GetCompleteVersion(index, kept_homes[index]);

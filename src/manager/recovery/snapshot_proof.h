@@ -20,7 +20,7 @@ class SnapshotProof {
   SnapshotProof(const RunTable& runs, const VolumeState& stored_state, bool lacks_stored_indexes);
 
   // Call it for each log record that the recovery has found within a run.
-  void AddRemainingRecord(uint64_t offset, Version version);
+  void AddRemainingRecord(ByteRange range, Version version);
   // Returns the sorted snapshot versions without a proof. `kept_homes` is parallel to the runs.
   std::vector<Version> ListUnprovenSnapshots(std::span<const KeptHome> kept_homes) const;
 
@@ -31,7 +31,7 @@ class SnapshotProof {
   const RunTable& runs_;
   const VolumeState& stored_state_;
   bool lacks_stored_indexes_;
-  bool has_undecided_store_record_ = false;
+  bool may_need_undecided_store_record_ = false;
   std::vector<Version> oldest_remaining_versions_;  // By run, above its lowest watermark.
 };
 
