@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/byte_ranges.h"
 #include "controller/volumes/snapshot_checks.h"
 #include "fault_simulation/retrying_client.h"
 
@@ -176,23 +177,41 @@ class LogLossSimulation {
     co_return true;
   }
 
-  // A power cut can damage a unit of the only remaining home, so a read may fail.
   Task<> CheckSnapshots() {
     SimulatedGateway gateway(cluster_, "reader:1");
     for (const auto& [snapshot_name, expected] : snapshots_) {
       const ExportName name{.volume_name = volume_.name, .snapshot_name = snapshot_name};
       auto connection = co_await gateway.client->Open(name.Format());
       while (!connection) connection = co_await gateway.client->Open(name.Format());
-      const Result<Payload> data =
-          co_await (*connection)->ReadWithin({0, volume_.size}, kReadTimeout);
-      if (HasError(data, ErrorCode::kIoError)) continue;
-      if (!data) {
+      SectorValues actual = expected;
+      const Result<> read = co_await ReadIntactSectors(**connection, {0, volume_.size}, actual);
+      if (!read) {
         co_return context_.ReportViolation("P4: a read of {} failed: {}", name.Format(),
-                                           data.error().message);
+                                           read.error().message);
       }
-      client_.CompareSectors(name, ListSectorValues(*data), expected);
+      client_.CompareSectors(name, actual, expected);
       context_.world.probes().RecordHit("log_loss.snapshot_kept");
     }
+  }
+
+  // Stores each readable sector of `range` in `values`. A power cut can damage a unit of the only
+  // remaining home, so kIoError is tolerated once a home has failed a checksum.
+  Task<Result<>> ReadIntactSectors(VolumeConnection& connection, ByteRange range,
+                                   SectorValues& values) {
+    const Result<Payload> data = co_await connection.ReadWithin(range, kReadTimeout);
+    if (data) {
+      std::ranges::copy(ListSectorValues(range.offset, *data), &values[range.offset / kSectorSize]);
+      co_return {};
+    }
+    if (!HasError(data, ErrorCode::kIoError) ||
+        !context_.world.probes().hit_counts().contains("extent_store.checksum_mismatch")) {
+      co_return ForwardError(data);
+    }
+    if (range.length == kSectorSize) co_return {};
+    const ByteRange first{range.offset, AlignDown(range.length / 2, kSectorSize)};
+    const Result<> read = co_await ReadIntactSectors(connection, first, values);
+    if (!read) co_return read;
+    co_return co_await ReadIntactSectors(connection, MakeRange(first.end(), range.end()), values);
   }
 
   SimulationContext& context_;

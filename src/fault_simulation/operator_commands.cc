@@ -68,6 +68,7 @@ Task<> CreateOrDeleteVolume(SimulationContext& context) {
   const bool has_flag = context.random.DrawBernoulli(0.5);
   const bool should_delete = last.id > context.scenario.volumes.size() &&
                              !last.name.starts_with(RevertWorkload::kNamePrefix);
+  if (should_delete && has_flag) context.fenceable_names.insert(last.name);
   return SendRequest(
       context, should_delete ? MakeVolumeDeletionRequest(last.name, /*is_forced=*/has_flag)
                              : MakeVolumeCreationRequest("temporary", kResizeStep,

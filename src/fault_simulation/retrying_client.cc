@@ -13,9 +13,9 @@ constexpr Duration kRequestTimeout = 15min;
 
 }  // namespace
 
-SectorValues ListSectorValues(const Payload& data) {
+SectorValues ListSectorValues(uint64_t offset, const Payload& data) {
   SectorValues values;
-  for (const ValueRun run : IdentifySectors(0, data)) {
+  for (const ValueRun run : IdentifySectors(offset, data)) {
     values.insert(values.end(), run.length / kSectorSize, run.value);
   }
   return values;
@@ -57,7 +57,7 @@ Task<SessionRequest::Response> RetryingClient::Call(ExportName name, SessionRequ
 
 Task<SectorValues> RetryingClient::ReadSectors(ExportName name, uint64_t size) {
   const SessionRequest::Response response = co_await Call(std::move(name), {.range = {0, size}});
-  co_return ListSectorValues(response.data);
+  co_return ListSectorValues(0, response.data);
 }
 
 Task<> RetryingClient::CheckChanges(ExportName name, SectorValues contents,

@@ -12,7 +12,8 @@ namespace spindown::fault_simulation {
 
 using SectorValues = std::vector<WriteValue>;  // From offset 0.
 
-SectorValues ListSectorValues(const Payload& data);
+// `data` was read at `offset`.
+SectorValues ListSectorValues(uint64_t offset, const Payload& data);
 
 // Sends each request on a new connection through any gateway, until it succeeds. It reports a read
 // that fails as a violation of P4.

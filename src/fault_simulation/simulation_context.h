@@ -120,6 +120,9 @@ struct SimulationContext {
   std::set<VolumeHome> erased_homes;
   // The running commands that started after the last change of the storage, by start time.
   std::map<TimePoint, LossAcceptance> loss_acceptances;
+  // Only these volume names may have been fenced by a deletion: one entry for each forced deletion,
+  // and for each connection that may have stayed listed.
+  std::multiset<std::string> fenceable_names;
   // The racks that have ever been allowed to hold all copies of some data. RackChecker maintains
   // it.
   std::set<std::string> relaxed_racks;

@@ -5,6 +5,7 @@
 #include "deployment/api_requests.h"
 #include "fault_simulation/node_commands.h"
 #include "fault_simulation/simulated_session.h"
+#include "metadata/connection_list.h"
 #include "metadata/export_name.h"
 #include "metadata/retention_records.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr uint64_t kVolumeSize = 16 * kKiB;
 constexpr uint64_t kNameCount = 2;
+constexpr std::string_view kClosedName = "tenant0";
+constexpr Duration kUnlistDelay = 100ms;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kUnlistedTimeout = 5min;
 constexpr Duration kDiscardTimeout = 20min;
@@ -121,16 +124,28 @@ Task<std::optional<std::string>> TenantVolumes::AccessSector(VolumeRecord record
   for (;; co_await context_.clock.SleepFor(kPollInterval)) {
     if (record.id == 0 || FindVolume(record.name).id != record.id) co_return std::nullopt;
     SimulatedGateway gateway(context_.cluster, "tenant-gateway:1");
-    // This gateway ends before it has unlisted its connection, so a deletion can fence the name.
     const ExportName name{record.name, FindVolume(record.name).fence_token};
-    const auto connection = co_await gateway.client->Open(name.Format());
+    if (name.token != 0 && !context_.fenceable_names.contains(record.name)) {
+      context_.ReportViolation("the name {} is fenced although its clients closed", record.name);
+    }
+    const auto fenceable_name = context_.fenceable_names.insert(record.name);
+    auto connection = co_await gateway.client->Open(name.Format());
     if (!connection) continue;
     if (data.empty()) {
       const Result<Payload> read = co_await (*connection)->Read({0, kSectorSize});
-      if (read) co_return read->ToString();
-    } else if (co_await (*connection)->Write(0, Payload::FromBytes(data))) {
-      co_return data;
+      if (!read) continue;
+      data = read->ToString();
+    } else if (!co_await (*connection)->Write(0, Payload::FromBytes(data))) {
+      continue;
     }
+    // The gateway of any other name ends before it has unlisted its connection.
+    if (record.name != kClosedName) co_return data;
+    connection->reset();
+    co_await context_.clock.SleepFor(kUnlistDelay);
+    if (context_.GetMetadata<ConnectionListRecord>(record.id).connections.empty()) {
+      context_.fenceable_names.erase(fenceable_name);
+    }
+    co_return data;
   }
 }
 
