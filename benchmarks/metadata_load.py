@@ -111,6 +111,7 @@ class MetadataLoadBenchmark:
         operation: Callable[[int], Awaitable[object]],
         indexes: Iterable[int],
         killed_process: str | None = None,
+        timeout_seconds: float | None = PHASE_TIMEOUT_SECONDS,
     ) -> None:
         """Run operation for all indexes at once, and print a row. A failure detaches its client."""
         start_counters = self.read_counters()
@@ -121,7 +122,7 @@ class MetadataLoadBenchmark:
 
         async def measure_operation(index: int) -> float:
             try:
-                await asyncio.wait_for(operation(index), PHASE_TIMEOUT_SECONDS)
+                await asyncio.wait_for(operation(index), timeout_seconds)
             except CLIENT_ERRORS:
                 failed_indexes.append(index)
                 if client := self.clients.pop(index, None):
@@ -161,6 +162,7 @@ class MetadataLoadBenchmark:
                 "Create",
                 lambda index: asyncio.wrap_future(pool.submit(self.create_volume, index)),
                 indexes,
+                timeout_seconds=None,  # Each request has its own, which excludes the pool's queue.
             )
         await self.run_idle_phase("No client")
         await self.run_phase("Attach, read and write", self.attach_and_write, indexes)
