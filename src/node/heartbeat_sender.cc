@@ -12,43 +12,82 @@ namespace {
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kMinHeartbeatSpacing = 20ms;
 constexpr Duration kMinCallTimeout = 500ms;
+constexpr Duration kLateResponseTimeout = 5s;
+// After a late response, a timeout is no reason to look for another leader for this time.
+constexpr Duration kLateLeaderLifetime = 1500ms;
 
 }  // namespace
 
 Task<> HeartbeatSender::SendHeartbeats() {
   Clock& clock = options_.runtime.clock;
+  TaskScope calls;
   TaskScope leader_lookup;
   bool has_report_timed_out = false;
   for (;;) {
     const TimePoint start_time = clock.GetTime();
-    Result<HeartbeatResponse> response = std::unexpected(Error{});
-    const uint64_t called_term = leader_term_;
+    Result<> outcome = std::unexpected(Error{});
     bool has_report = false;
     if (leader_) {
       HeartbeatRequest request = BuildRequest();
       has_report = request.report.has_value();
-      response = co_await CallPeer(options_.runtime.network, *leader_, std::move(request),
-                                   std::max(options_.interval, kMinCallTimeout));
+      outcome = co_await SendHeartbeat(std::move(request), calls);
     }
-    if (response) {
+    const bool is_late = HasError(outcome, ErrorCode::kTimeout);
+    if (outcome) {
       if (std::exchange(has_report_timed_out, false) && !has_report) RequestReport();
-      // A successor can have announced itself during the call.
-      if (leader_term_ <= std::max(called_term, response->version.term)) HandleResponse(*response);
-    } else if (has_report && HasError(response, ErrorCode::kTimeout)) {
+    } else if (has_report && is_late) {
       // An overloaded leader may still process it, so it is repeated only after a timely response.
       has_report_timed_out = true;
     } else if (has_report) {
       next_report_time_ = TimePoint::min();
     }
-    if ((!response || response->is_term_unconfirmed) && leader_lookup.empty()) {
+    const bool is_leader_alive = outcome || (is_late && clock.GetTime() < late_leader_expiry_time_);
+    if ((!is_leader_alive || is_term_unconfirmed_) && leader_lookup.empty()) {
       leader_lookup.Spawn(FindLeader());
     }
 
-    if ((response && (is_report_requested_ || view_cursor_)) ||
+    if ((outcome && (is_report_requested_ || view_cursor_)) ||
         co_await clock.WaitUntil(heartbeat_due_, start_time + options_.interval)) {
       co_await clock.SleepUntil(start_time + kMinHeartbeatSpacing);
     }
   }
+}
+
+// Fails with kTimeout when the next heartbeat is due. The call then continues in `calls`.
+Task<Result<>> HeartbeatSender::SendHeartbeat(HeartbeatRequest request, TaskScope& calls) {
+  const Promise<Result<>> promise;
+  calls.Spawn(CallLeader(std::move(request), promise));
+  const Future<Result<>> outcome = promise.GetFuture();
+  const Duration timeout = std::max(options_.interval, kMinCallTimeout);
+  if (!outcome.is_ready() &&
+      !co_await options_.runtime.clock.WaitFor(outcome.completed(), timeout)) {
+    promise.SetValue(MakeError(ErrorCode::kTimeout, "the leader is late"));
+  }
+  co_return co_await outcome;
+}
+
+// It continues after `outcome` is set. If a late response were discarded, a busy leader would have
+// to build it again for each later heartbeat.
+Task<> HeartbeatSender::CallLeader(HeartbeatRequest request, Promise<Result<>> outcome) {
+  const uint64_t called_term = leader_term_;
+  const std::pair called_version(request.known_version, request.view_cursor);
+  const uint64_t base_sequence = request.report ? request.report->base_sequence : 0;
+  const Result<HeartbeatResponse> response =
+      co_await CallPeer(options_.runtime.network, *leader_, std::move(request),
+                        std::max(options_.interval, kLateResponseTimeout));
+  if (!response) co_return outcome.SetValue(ForwardError(response));
+  // A successor can have announced itself during the call.
+  if (leader_term_ <= std::max(called_term, response->version.term)) {
+    if (outcome.is_set()) {
+      late_leader_expiry_time_ = options_.runtime.clock.GetTime() + kLateLeaderLifetime;
+    }
+    is_term_unconfirmed_ = response->is_term_unconfirmed;
+    report_filter_.SetAcknowledgedSequence(response->report_sequence);
+    if (response->report_sequence < base_sequence) RequestReport();
+    // Otherwise another response to the same request has been applied, and can be newer.
+    if (called_version == std::pair(known_version_, view_cursor_)) HandleResponse(*response);
+  }
+  outcome.SetValue({});
 }
 
 HeartbeatRequest HeartbeatSender::BuildRequest() {
@@ -58,10 +97,12 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
   request.position = position_;
   request.unlisted_revision = options_.get_unlisted_revision();
   const TimePoint now = options_.runtime.model_clock.GetTime();
-  if (std::exchange(is_report_requested_, false) || now >= next_report_time_) {
-    next_report_time_ = now + kReportInterval;
+  const bool is_periodic = now >= next_report_time_;
+  if (std::exchange(is_report_requested_, false) || is_periodic) {
+    if (is_periodic) next_report_time_ = now + kReportInterval;
     request.report_time = leader_time_;
     request.report = options_.build_report();
+    report_filter_.FilterReport(*request.report, is_periodic);
   }
   return request;
 }

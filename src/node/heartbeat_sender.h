@@ -6,6 +6,7 @@
 #include <string>
 
 #include "metadata/metadata_store.h"
+#include "node/report_filter.h"
 #include "rpc/control_messages.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -26,7 +27,7 @@ struct HeartbeatSenderOptions {
 
 // The node's side of rpc/control_messages.h. It keeps calling the last known leader while the
 // metadata store is unavailable, and looks the leader up again after each failed call or
-// unconfirmed term.
+// unconfirmed term, unless the leader only answers late.
 class HeartbeatSender {
  public:
   explicit HeartbeatSender(HeartbeatSenderOptions options) : options_(std::move(options)) {}
@@ -45,6 +46,8 @@ class HeartbeatSender {
   uint64_t leader_term() const { return leader_term_; }
 
  private:
+  Task<Result<>> SendHeartbeat(HeartbeatRequest request, TaskScope& calls);
+  Task<> CallLeader(HeartbeatRequest request, Promise<Result<>> outcome);
   HeartbeatRequest BuildRequest();
   void HandleResponse(const HeartbeatResponse& response);
   Task<> FindLeader();
@@ -56,6 +59,9 @@ class HeartbeatSender {
   LeaderTime leader_time_;
   std::optional<ControlVersion> view_cursor_;
   std::optional<TermPosition> position_;
+  bool is_term_unconfirmed_ = false;
+  TimePoint late_leader_expiry_time_;
+  ReportFilter report_filter_;
   bool is_report_requested_ = false;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;

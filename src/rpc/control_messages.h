@@ -241,6 +241,7 @@ struct HeartbeatResponse {
   std::optional<TermPosition> position;
   std::string refusal;  // If not empty, the node must exit: the store was rolled back or restored.
   LeaderTime send_time;
+  uint64_t report_sequence = 0;  // Of the last NodeReport that this leader has applied.
 };
 
 struct MemoryReport {
@@ -255,6 +256,11 @@ struct NodeReport {
   bool is_unknown_to_peers = false;
   MemoryReport memory;
   RequestProfile new_samples;  // Since the previous report, which may have been lost.
+  uint64_t sequence = 0;  // Increases within a boot.
+  // The leader ignores the report unless it has applied this one or a later one. 0 requires none.
+  uint64_t base_sequence = 0;
+  // Omitted from `volumes`, because their reports have been the same since `base_sequence`.
+  std::vector<VolumeId> unchanged_volumes;
 };
 
 // Fails with kNotLeader on a standby controller.

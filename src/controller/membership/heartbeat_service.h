@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <span>
 
 #include "controller/membership/directive_publisher.h"
 #include "controller/membership/node_prober.h"
@@ -32,6 +34,11 @@ class HeartbeatService {
   Task<> CollectReport(const NodeEntry& node, TimePoint deadline);
 
  private:
+  struct AppliedReport {
+    BootId boot_id = 0;
+    uint64_t sequence = 0;
+  };
+
   Task<bool> WaitForReport(const NodeEntry& node, TimePoint start_time, TimePoint deadline);
   Task<> RegisterBoot(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   Result<HeartbeatResponse> AcceptHeartbeat(NodeEntry& node, HeartbeatRequest& request);
@@ -39,6 +46,9 @@ class HeartbeatService {
   void ApplyDiskReports(NodeEntry& node, std::vector<DiskReport> disks);
   void ApplyVolumeReport(VolumeReport report, TimePoint report_time);
   Task<> RefreshLayout(VolumeId id);
+  // The last reports of the volumes `ids` are still current after `report_time`.
+  void ConfirmVolumeReports(const NodeEntry& node, std::span<const VolumeId> ids,
+                            TimePoint report_time);
 
   const LeaderEnvironment& environment_;
   EventLog& events_;
@@ -46,6 +56,7 @@ class HeartbeatService {
   const Planner& planner_;
   NodeProber& prober_;
   DirectivePublisher& publisher_;
+  std::map<NodeId, AppliedReport> applied_reports_;
   std::set<NodeId> registering_nodes_;
   std::set<VolumeId> refreshing_volumes_;
   // Leaves most of the LeaderStore's concurrency to failovers and power-offs when etcd is slow.

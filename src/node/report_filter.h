@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "rpc/control_messages.h"
+
+namespace spindown {
+
+// Numbers the reports of one node, and omits the volumes that the leader knows already.
+//
+// A report includes each volume that has changed since the last report that the leader has
+// acknowledged. A leader that has applied that report, or a later one, is therefore current after
+// applying it, whichever reports were lost in between.
+class ReportFilter {
+ public:
+  // Sets the sequence numbers of `report`, and moves volumes to `unchanged_volumes`. Only a
+  // periodic report takes the growth of a HomeDiskReport::pending_age for a change.
+  void FilterReport(NodeReport& report, bool is_periodic);
+  // Receives HeartbeatResponse::report_sequence. With 0, the next report is complete.
+  void SetAcknowledgedSequence(uint64_t sequence) { acknowledged_sequence_ = sequence; }
+
+ private:
+  struct ReportedVolume {
+    size_t hash = 0;
+    uint64_t change_sequence = 0;  // Of the first report with the current contents.
+  };
+
+  std::map<VolumeId, ReportedVolume> volumes_;
+  uint64_t sequence_ = 0;
+  uint64_t acknowledged_sequence_ = 0;
+  uint64_t periodic_report_count_ = 0;
+};
+
+}  // namespace spindown
