@@ -15,7 +15,7 @@ journal call before a stream's first commit timed out behind the appends, and ea
 silence timeout, as have the index pages of a recovery. A heartbeat's report that timed out is repeated only after a
 response, or after 5 s; those two changes have no test.
 
-**Cost.** In the script's burst, single writes still wait up to 88 s. Link failovers have no rate limit.
+**Cost.** In the script's burst, single writes still wait up to 88 s.
 
 **Test.** `LinkMonitorTest.PeerBehindALongSendQueueIsReportedOnlyOnceItIsSilent` and
 `RemoteCallTest.PeerThatOnlyReadsALongSendQueueIsNotSilent`. The tester's script passes. At 100 Mbit/s, with ten times
@@ -23,4 +23,4 @@ the time to drain, it passed in one run of one; `JournalReplicatorTest.Replicati
 covers that.
 
 **On a starved host.** The script passes at `53fb3e4` with a load average of 45 on 32 cores. With 167, and with 294 at `731211e`, it
-reported broken links and failed managers over. The second of those runs verified all data. The cause was not analysed.
+reported broken links and failed managers over. The second of those runs verified all data. [Overload is no fault](overload-is-no-fault.md) has the cause and the fix.
