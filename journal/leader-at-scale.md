@@ -90,6 +90,15 @@ In the bursts the leader received 13 to 15 MB/s of reports, and decoding and app
 the loop handles all input that has arrived before its timers. It sent only 1 MB/s, so I did not build deltas of directives. A node's views
 cannot be limited to those that it uses, because a manager without a usable planned pair may choose any logger.
 
+A second run, in which nodes reported only their changed volumes, reached 23,507 volumes in its time limit. The leader waited for a core for up to 67% of the time:
+
+| | |
+| --- | --- |
+| Creations/s up to 10,000 volumes; from there | 243; 101 |
+| First snapshots/s | 209 |
+| Longest stall in any burst | 289 ms |
+| Node failover, 1,568 managers | 9.2 s. The epochs were committed at 64 to 585 a second, one transaction after another; I did not find out what delayed them |
+
 The cold start spent 156 s before etcd served. Each member compares all keys with both others, which took 25 to 45 s, and repeats that whenever
 the state of another has changed meanwhile. Comparing hashes of pages, and keeping the comparisons whose peer has not installed a snapshot, would remove
 most of it. The 30,000 recoveries then took 124 s, with all four cores busy.
