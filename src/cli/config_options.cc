@@ -9,10 +9,12 @@
 
 namespace spindown {
 
-void ConfigOptions::AddTo(Command command) {
+void ConfigOptions::AddTo(Command command, bool accepts_lists) {
   command.AddOption("--config", config_path_, "TOML file with settings.").SetValueName("FILE");
-  command.AddOption("--set", assignments_, "Override settings; see `spindown config list`.")
-      .SetValueName("KEY=VALUE");
+  Option assignments =
+      command.AddOption("--set", assignments_, "Override settings; see `spindown config list`.");
+  assignments.SetValueName("KEY=VALUE");
+  if (!accepts_lists) assignments.RequireSingleValue();
 }
 
 void ConfigOptions::AddShorthand(Command command, const std::string& name, const std::string& key,

@@ -13,8 +13,9 @@ namespace spindown {
 // The options that change settings. It must not move after it is added to a command.
 class ConfigOptions {
  public:
-  // Adds --config and --set.
-  void AddTo(Command command);
+  // Adds --config and --set. With `accepts_lists`, one --set takes several assignments, and so also
+  // consumes a following "--".
+  void AddTo(Command command, bool accepts_lists = false);
   // Adds the option `name` as a shorthand for `--set key=VALUE`. `defaults` is for the help text.
   void AddShorthand(Command command, const std::string& name, const std::string& key,
                     const Config& defaults = {});

@@ -294,7 +294,7 @@ void AddSimulateCommand(Command root) {
   options.config.AddShorthand(command, "--disks-per-node", "node.disk_count");
   options.config.AddShorthand(command, "--disk-profile", "disk.profile");
   options.config.AddShorthand(command, "--policy", "policy.name");
-  options.config.AddTo(command);
+  options.config.AddTo(command, /*accepts_lists=*/true);
 
   std::vector<std::string> comparison_choices(kPolicyNames.begin(), kPolicyNames.end());
   comparison_choices.insert(comparison_choices.end(), {"all", "none"});
