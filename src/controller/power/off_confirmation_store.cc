@@ -22,6 +22,11 @@ void OffConfirmationStore::StartSave() {
   if (save_task_.empty()) save_task_.Spawn(SaveChanges());
 }
 
+Task<> OffConfirmationStore::SaveWithin(Clock& clock, Duration timeout) {
+  StartSave();
+  if (!save_task_.empty()) co_await clock.WaitFor(saved_, timeout);
+}
+
 Task<> OffConfirmationStore::SaveChanges() {
   for (;;) {
     std::optional record = ConfirmedOffRecord();
@@ -36,7 +41,7 @@ Task<> OffConfirmationStore::SaveChanges() {
       }
     }
     std::string encoded = EncodeRecord(*record);
-    if (encoded == stored_record_) co_return;
+    if (encoded == stored_record_) co_return saved_.NotifyAll();
     if (const auto saved = co_await store_.SaveSingleton(record); !saved) co_return;
     stored_record_ = std::move(encoded);
   }

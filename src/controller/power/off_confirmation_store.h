@@ -18,6 +18,8 @@ class OffConfirmationStore {
   Task<Result<>> Load();
   // Stores the changes in the background. After a failure, the next call repeats that.
   void StartSave();
+  // Like StartSave, but waits for at most `timeout` until the changes are stored.
+  Task<> SaveWithin(Clock& clock, Duration timeout);
 
  private:
   Task<> SaveChanges();
@@ -25,6 +27,7 @@ class OffConfirmationStore {
   LeaderStore& store_;
   ClusterState& cluster_;
   std::string stored_record_;  // The encoded ConfirmedOffRecord.
+  WaitQueue saved_;
   TaskScope save_task_;
 };
 
