@@ -53,6 +53,7 @@ std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
   require("max_disk_cycles_per_day", std::less_equal(), kMaxDiskCyclesPerDay);
   require("max_node_memory_bytes", std::less_equal(), config.node.memory_size);
   require("max_scrub_age_days", std::less_equal(), kMaxScrubAgeDays);
+  if (is_estimate && !report.contains("shed_reserve")) return failed_gates;
   const auto& reserve = report.at("shed_reserve");
   if (reserve.value("held_fraction", 0.0) + reserve.value("held_by_spare_fraction", 0.0) <
       kMinReserveHeldFraction) {

@@ -94,7 +94,7 @@ Json BuildVerdict(const Json& report) {
   for (std::string& gate : gates) gate = DescribeGate(report, gate);
   const bool is_estimate = report.at("model") == "flow";
   const char* const passed_checks =
-      is_estimate ? "The flow model estimates disk wear and the shed reserve. It checks neither "
+      is_estimate ? "The flow model estimates disk wear. It checks neither "
                     "data nor write latency."
                   : "Every read was right, no write was lost, and write latency and disk wear were "
                     "within their limits.";

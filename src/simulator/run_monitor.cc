@@ -59,15 +59,14 @@ void RunMonitor::RecordRunStart() {
   initial_logs_ = SummarizeLogs(cluster_.FindLeader()->observation());
 }
 
-Task<> RunMonitor::SampleCluster(uint32_t reserve_stride) {
+Task<> RunMonitor::SampleCluster(bool should_check_reserve) {
   TimelineSampler sampler(cluster_);
   const Duration row_interval = ChooseRowInterval(workload_.duration);
   const Duration sample_interval = std::min<Duration>(row_interval, 1min);
   for (Duration elapsed{}; elapsed < workload_.duration;) {
     elapsed = std::min(elapsed + sample_interval, workload_.duration);
     co_await clock().SleepUntil(*start_time_ + elapsed);
-    if (recorder_.GetDisturbance(elapsed - 1ns) == Disturbance::kNone &&
-        elapsed / sample_interval % reserve_stride == 0) {
+    if (should_check_reserve && recorder_.GetDisturbance(elapsed - 1ns) == Disturbance::kNone) {
       ++reserve_sample_counts_[CheckShedReserve(
           cluster_, load_.ListRecentlyReadVolumes(kAwakeTimeAfterRead))];
     }

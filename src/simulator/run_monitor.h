@@ -35,9 +35,8 @@ class RunMonitor {
   Result<> RunPhase(std::string_view name, Task<Result<>> task, Duration timeout = Duration::max());
 
   void RecordRunStart();
-  // Completes at the end of the run. The shed reserve is checked in one of `reserve_stride`
-  // samples.
-  Task<> SampleCluster(uint32_t reserve_stride = 1);
+  // Completes at the end of the run.
+  Task<> SampleCluster(bool should_check_reserve = true);
   EnergyAccount& energy() { return energy_; }
 
   // Returns the fields of `simulate --json` that describe the run, its energy and its latencies.

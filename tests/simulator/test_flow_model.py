@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness.browser import open_browser
 from harness.commands import run_spindown
 
 SMALL_CLUSTER = ("--nodes", 8, "--disks-per-node", 4, "--set", "disk.capacity=16G")
@@ -23,6 +24,7 @@ def test_estimates_agree_with_the_request_level(policy):
         )
         assert (report["model"], report["read_p99_ms"]) == ("flow", None)
         assert "stale_read_count" not in report
+        assert ("shed_reserve" in report) == (step_seconds == 5)
         assert report["unreclaimed_bytes"] == 0
         for field in ("disk_kwh", "cluster_kwh", "read_count", "write_count"):
             assert report[field] == pytest.approx(expected[field], rel=0.1), field
@@ -66,7 +68,9 @@ def test_text_and_html_reports_are_labelled_as_estimates(tmp_path):
     ).stdout
     assert "Estimates of the flow model" in output
     assert "Disk saving" in output and "Stale reads" not in output
-    assert "Estimates of the flow model" in (tmp_path / "report.html").read_text()
+    with open_browser((tmp_path / "report.html").as_uri(), tmp_path) as browser:
+        assert "Estimates of the flow model" in browser.find_element("tag name", "body").text
+        assert browser.get_log("browser") == []
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ inline constexpr double kBackgroundReadCost = 0.45;
 inline constexpr double kPreservationAccessCost = 0.5;
 inline constexpr double kPassOverheadCost = 3;  // The checksums and the watermark of a home.
 inline constexpr double kGroupCommitCost = 0.8;
-inline constexpr double kCopyTransferShare = 0.7;  // Of the transfer rate of a disk.
+inline constexpr double kCopyTransferShare = 0.9;  // Of the transfer rate of a disk.
 // The shares of a disk's remaining time that background work gets, without and beside appends.
 inline constexpr double kBackgroundShare = 0.9;
 inline constexpr double kBackgroundShareBesideAppends = 0.5;

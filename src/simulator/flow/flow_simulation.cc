@@ -16,8 +16,6 @@ namespace spindown::flow {
 namespace {
 
 constexpr Duration kMinDefaultStep = 5s;
-// A check of the shed reserve decodes every record, so it runs once a minute for this many volumes.
-constexpr size_t kVolumesPerReserveSample = 200;
 
 // The nodes report after each step, so nothing in the control plane needs to be faster. No process
 // fails, so the timeouts have no other effect.
@@ -59,6 +57,9 @@ class FlowSimulation {
   }
 
  private:
+  // The plans then lag behind the reads, which would count against the shed reserve.
+  bool HasLongStep() const { return *scenario_.flow_step > kMinDefaultStep; }
+
   Task<Result<>> SetUpCluster() {
     const Result<> created =
         co_await CreateInitialVolumes(cluster_, workload_.volumes, scenario_.aging_seed);
@@ -75,15 +76,14 @@ class FlowSimulation {
   Task<Result<>> RunWorkload() {
     steps_.CancelAll();
     // The policy estimates rates between its plans, so a long step needs exactly one of them.
-    if (*scenario_.flow_step > kMinDefaultStep) {
+    if (HasLongStep()) {
       cluster_.mutable_config().controller.min_plan_interval = *scenario_.flow_step;
     }
     monitor_.RecordRunStart();
     if (backup_) backup_task_.Spawn(backup_->RunBackups(workload_.duration));
     std::optional<Result<>> outcome;
     steps_.Spawn(StoreOutcome(load_.RunWorkloadSteps(), outcome));
-    co_await monitor_.SampleCluster(
-        std::max<size_t>(1, workload_.volumes.size() / kVolumesPerReserveSample));
+    co_await monitor_.SampleCluster(/*should_check_reserve=*/!HasLongStep());
     co_await steps_.Join();
     monitor_.energy().RecordRunEnd();
     steps_.Spawn(load_.RunIdleSteps());
@@ -100,6 +100,7 @@ class FlowSimulation {
   nlohmann::ordered_json BuildReport() {
     nlohmann::ordered_json report = monitor_.BuildReport(flows_.SumScrubbedSizes());
     for (const char* field : {"failed_read_count", "refused_write_count"}) report.erase(field);
+    if (HasLongStep()) report.erase("shed_reserve");
     report.update({{"flow_step_seconds", ToSeconds(*scenario_.flow_step)},
                    {"unreclaimed_bytes", unreclaimed_bytes_},
                    {"sheds", nlohmann::ordered_json::array()}});

@@ -4,7 +4,7 @@
 
 namespace spindown::flow {
 
-// Returns a step with which a week of that many volumes takes less than about an hour.
+// Returns a longer step for more volumes, since each step visits them all.
 Duration ChooseDefaultStep(size_t volume_count);
 
 // Runs `scenario` with the real controller and flow-level nodes; see docs/flow-model.md. Its
