@@ -267,6 +267,28 @@ TEST_F(DirectWriterTest, ReserveIsUsedWhileAStoreHomeIsUnresponsive) {
   ExpectSnapshot();
 }
 
+TEST_F(DirectWriterTest, UnloggedEntriesKeepTheSnapshotAfterAnAcceptedLoss) {
+  ASSERT_NO_FATAL_FAILURE(LeaveUnloggedEntries());
+  for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kNone;
+  world_.RunFor(1s);
+  Write({kRunSize - kUnitSize, kSectorSize}, 'X');
+  world_.RunFor(2min);
+  KillManager();
+  for (const NodeId node : {3, 4}) {
+    KillNode(node);
+    GetStorage(node).EraseFile("disk00.log");
+    StartNode(node);
+  }
+  StartManager();
+  world_.RunFor(1min);
+  record_.abandoned_streams = GetReport().lost_streams;
+  ASSERT_FALSE(record_.abandoned_streams.empty());
+  StoreRecord();
+  WaitUntilServing();
+  EXPECT_FALSE(GetStoredState().unlogged_entries.empty());
+  ExpectSnapshot();
+}
+
 TEST_F(DirectWriterTest, RecoveryCompletesWithFullLogs) {
   OverwriteUnitsWhileHomesAreOff();
   // The reclaim of these records frees whole segments.
