@@ -46,6 +46,8 @@ class SpaceAllocator {
   void UpdateVolumes();
   // Increases with each call of a RunPlacer.
   uint64_t placement_count() const { return placement_count_; }
+  // True while a Reservation holds space that the committed records may lack.
+  bool has_reservations() const { return !reserved_ids_.empty(); }
 
  private:
   void UpdatePlacer();

@@ -38,6 +38,7 @@ class RepairScheduler {
   // The state from before a call of PowerPolicy::PlanMoves.
   struct Baseline {
     uint64_t placement_count = 0;
+    bool has_reservations = false;
     std::set<DiskId> leaving_disks;
   };
 
