@@ -10,6 +10,7 @@
 #include "cli/status_output.h"
 #include "cli/table.h"
 #include "deployment/power_commands.h"
+#include "deployment/unknown_outcome.h"
 #include "runtime/posix/detached_call.h"
 
 namespace spindown {
@@ -114,14 +115,17 @@ Result<> DeclareEmergency(const EmergencyOptions& options) {
       return RunEmergencyRenewals(session, origin, options.deadline_seconds, start_time);
     });
   };
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson outcome, RunInSession<ApiJson>(options, declare));
-  options.Print(outcome, PrintEmergencyOutcome);
+  const Result<ApiJson> outcome = RunInSession<ApiJson>(options, declare);
+  // A leader that never replied may have shut servers down without storing the emergency.
+  if (!outcome && !IsOutcomeUnknown(outcome)) return ForwardError(outcome);
+  if (outcome) options.Print(*outcome, PrintEmergencyOutcome);
   std::fflush(stdout);
   if (options.renewal_mode == "foreground") SPINDOWN_RETURN_IF_ERROR(renew());
   if (options.renewal_mode == "background") SPINDOWN_RETURN_IF_ERROR(RunDetached(renew));
-  if (outcome.at("is_complete") == true) return {};
+  if (!outcome) return ForwardError(outcome);
+  if (outcome->at("is_complete") == true) return {};
   return MakeError(ErrorCode::kTimeout, "the shutdown is incomplete: {}",
-                   FormatValue(outcome.at("obstacle")));
+                   FormatValue(outcome->at("obstacle")));
 }
 
 std::string FormatEnergy(const ApiJson& kwh) {

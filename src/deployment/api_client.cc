@@ -6,6 +6,7 @@
 #include "base/result_macros.h"
 #include "deployment/api_response.h"
 #include "deployment/credentials.h"
+#include "deployment/unknown_outcome.h"
 
 namespace spindown {
 namespace {
@@ -129,7 +130,7 @@ Result<std::string> ApiClient::CallForText(const ApiRequest& request) {
         leader ? loop_.Run(CallLeader(*leader, request)) : ForwardError(leader);
     const bool is_outcome_unknown = leader && HasError(body, ErrorCode::kUnavailable);
     if (is_outcome_unknown && !request.is_idempotent) {
-      body.error().message += " (the operation may have taken effect)";
+      body.error().message += kUnknownOutcomeSuffix;
       return body;
     }
     if (!is_outcome_unknown && !HasError(body, ErrorCode::kNotLeader)) return body;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <functional>
 
+#include "deployment/unknown_outcome.h"
+
 namespace spindown {
 namespace {
 
@@ -17,10 +19,12 @@ std::string FormatOriginQuery(const PowerOrigin& origin) {
                      origin.boot_id.empty() ? "" : "&boot_id=", EncodeUrlComponent(origin.boot_id));
 }
 
-// `make_request` gets the time since the first attempt, which is below `timeout`.
+// `make_request` gets the time since the first attempt, which is below `timeout`. At the
+// timeout, the outcome is unknown if that of any attempt was.
 Task<Result<ApiJson>> CallUntilDelivered(ApiSession& session, Duration timeout,
                                          std::function<ApiRequest(Duration)> make_request) {
   const TimePoint start_time = session.GetTime();
+  bool is_outcome_unknown = false;
   for (Duration elapsed{};;) {
     ApiRequest request = make_request(elapsed);
     request.retry_timeout = 0s;
@@ -28,13 +32,18 @@ Task<Result<ApiJson>> CallUntilDelivered(ApiSession& session, Duration timeout,
     if (!IsTransportError(response) && !HasError(response, ErrorCode::kNotLeader)) {
       co_return response;
     }
+    is_outcome_unknown |= IsOutcomeUnknown(response);
     if (elapsed == 0s) {
       session.ReportProgress(
           fmt::format("Retrying for {:g} s: {}", ToSeconds(timeout), response.error().message));
     }
     co_await session.SleepFor(kRetryInterval);
     elapsed = session.GetTime() - start_time;
-    if (elapsed >= timeout) co_return response;
+    if (elapsed < timeout) continue;
+    if (is_outcome_unknown && !IsOutcomeUnknown(response)) {
+      response.error().message += kUnknownOutcomeSuffix;
+    }
+    co_return response;
   }
 }
 
@@ -79,8 +88,10 @@ Task<Result<ApiJson>> RunPowerEmergency(ApiSession& session, PowerOrigin origin,
                                         double deadline_seconds) {
   const std::string target = "/v1/power/emergency" + FormatOriginQuery(origin);
   const auto make_request = [&](Duration elapsed) {
-    return ApiRequest{
-        "POST", target, {{"deadline_seconds", deadline_seconds - ToSeconds(elapsed)}}};
+    return ApiRequest{.method = "POST",
+                      .target = target,
+                      .body = {{"deadline_seconds", deadline_seconds - ToSeconds(elapsed)}},
+                      .is_idempotent = false};
   };
   const Duration timeout =
       FromSeconds(std::fmax(0, std::fmin(deadline_seconds, ToSeconds(kScriptRetryTimeout))));

@@ -1,16 +1,19 @@
 """Fault injection into a cluster of real processes."""
 
+import fcntl
 import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.commands import run_program
+from harness.commands import BINARY, run_program
 from harness.waiting import wait_until
 
 # Longer than controller.failure_timeout_ms and controller.election_timeout_ms.
@@ -21,6 +24,10 @@ MAX_FLIPPED_BIT_COUNT_PER_EXTENT = 16
 def list_running_nodes(cluster: Cluster) -> set[str]:
     process_ids = cluster.list_process_ids()
     return {name for name, node in cluster.get_nodes().items() if node["pid"] in process_ids}
+
+
+def list_process_names(cluster: Cluster, prefix: str) -> list[str]:
+    return [path.stem for path in cluster.directory.rglob(f"{prefix}*.pid")]
 
 
 def get_data_directory(cluster: Cluster, node: str) -> Path:
@@ -64,6 +71,30 @@ def end_processes(cluster: Cluster, process_ids: set[int], signal_number: int) -
         with suppress(ProcessLookupError):
             os.kill(process_id, signal_number)
     wait_until(lambda: not process_ids & cluster.list_process_ids(), "the processes have exited")
+
+
+def restart_processes(cluster: Cluster, *names: str) -> None:
+    """Kill the processes, and start them again. Unlike `cluster up`, it starts no other process."""
+    commands = {
+        name: Path(f"/proc/{cluster.get_process_id(name)}/cmdline").read_text().split("\0")[:-1]
+        for name in names
+    }
+    for name in names:
+        cluster.kill_process(name)
+    for name, command in commands.items():
+        (pid_path,) = cluster.directory.rglob(f"{name}.pid")
+        log_path = cluster.directory / "logs" / f"{name}.log"
+        with pid_path.open("w") as pid_file, log_path.open("a") as log_file:
+            # The commands find a process by its lock on the PID file.
+            process = subprocess.Popen(
+                command,
+                executable=BINARY,
+                stdout=log_file,
+                stderr=log_file,
+                pass_fds=[pid_file.fileno()],
+                preexec_fn=partial(fcntl.lockf, pid_file, fcntl.LOCK_EX),
+            )
+            pid_file.write(str(process.pid))
 
 
 def cut_cluster_power(cluster: Cluster) -> None:

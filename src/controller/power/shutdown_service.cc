@@ -211,6 +211,17 @@ Task<Result<ShutdownOutcome>> ShutdownService::StartEmergency(Duration deadline,
   co_return MakeOutcome(start_time, emergency_ ? FindPoweredNode() : "the emergency has ended");
 }
 
+// The order of the requests lacks the sender of an emergency that no leader has stored.
+bool ShutdownService::WasWithdrawn(const PowerOrigin& origin, Duration age) const {
+  return std::ranges::any_of(withdrawals_, [&](const Withdrawal& withdrawal) {
+    const PowerOrigin& other = withdrawal.request.origin;
+    const bool was_sent_earlier =
+        other.boot_id == origin.boot_id && other.monotonic_ns < origin.monotonic_ns;
+    return withdrawal.request.EndsSource(origin.source) && !was_sent_earlier &&
+           environment_.GetTime() - withdrawal.time < age;
+  });
+}
+
 Result<> ShutdownService::RenewEmergency(Duration deadline, Duration age, const PowerOrigin& origin,
                                          WallTime host_boot_time) {
   const WallTime now = environment_.clock().GetWallTime();
@@ -219,6 +230,9 @@ Result<> ShutdownService::RenewEmergency(Duration deadline, Duration age, const 
   if (!emergency_ && host_boot_time > now - age) {
     return MakeError(ErrorCode::kConflict,
                      "the emergency has ended: the host of the controller has booted since");
+  }
+  if (!is_known && WasWithdrawn(origin, age)) {
+    return MakeError(ErrorCode::kConflict, "the emergency has ended: a restore has followed it");
   }
   SPINDOWN_RETURN_IF_ERROR(order_.AdmitRenewal(origin));
   if (!is_known) {
@@ -234,6 +248,8 @@ Result<> ShutdownService::RenewEmergency(Duration deadline, Duration age, const 
 Task<Result<>> ShutdownService::WithdrawEmergency(RestoreRequest request) {
   if (Result<> admitted = order_.AdmitRequest(request.origin); !admitted) co_return admitted;
   order_.EndLimit(request.origin.source);
+  if (withdrawals_.size() == kMaxSourceCount) withdrawals_.erase(withdrawals_.begin());
+  withdrawals_.push_back({request, environment_.GetTime()});
   if (emergency_) {
     std::erase_if(emergency_->sources,
                   [&](const std::string& source) { return request.EndsSource(source); });

@@ -63,7 +63,14 @@ class ShutdownService {
   bool is_emergency() const { return emergency_.has_value(); }
 
  private:
+  struct Withdrawal {
+    RestoreRequest request;
+    TimePoint time;
+  };
+
   void SetPhase(ShutdownPhase phase);
+  // True if this term has withdrawn the source of `origin` since its request, `age` ago.
+  bool WasWithdrawn(const PowerOrigin& origin, Duration age) const;
   std::string GetSourceName(const PowerOrigin& origin) const;
   void BeginEmergency(Duration deadline, const PowerOrigin& origin);
   // Adds `source` to the emergency, or extends its hold time.
@@ -101,6 +108,7 @@ class ShutdownService {
       inherited_off_nodes_;  // Confirmed to be off by the last leader of the emergency.
   // This process is newer than the emergency, and has found no node from before it.
   bool has_restarted_ = false;
+  std::vector<Withdrawal> withdrawals_;  // The latest of this term, oldest first.
   Semaphore save_mutex_{1};
   TaskScope tasks_;
   TaskScope renewal_save_;

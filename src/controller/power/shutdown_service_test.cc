@@ -403,6 +403,28 @@ TEST_F(EmergencyRenewalTest, BootOfTheHostOfTheLeaderEndsAForgottenEmergency) {
   EXPECT_TRUE(renewals.empty());
 }
 
+TEST_F(EmergencyRenewalTest, RestoreFromAnotherHostEndsAForgottenEmergency) {
+  ForgetEmergency();
+  renewals.CancelAll();
+  ExpectServing();
+  ASSERT_TRUE(Await(GetLeader().RestorePower()));
+  renewals.Spawn(RunRenewals());
+  world.RunFor(10s);
+  EXPECT_TRUE(renewals.empty());
+  EXPECT_FALSE(GetLeader().shutdown().is_emergency());
+}
+
+TEST_F(EmergencyRenewalTest, EarlierOrUnrelatedRestoreDoesNotEndAForgottenEmergency) {
+  ForgetEmergency();
+  renewals.CancelAll();
+  ExpectServing();
+  ASSERT_TRUE(Await(GetLeader().RestorePower({.origin = {"ups", "host", "boot", 0}})));
+  ASSERT_TRUE(Await(GetLeader().RestorePower({.origin = {"other"}, .is_for_all_sources = false})));
+  renewals.Spawn(RunRenewals());
+  world.RunFor(10s);
+  EXPECT_TRUE(GetLeader().shutdown().is_emergency());
+}
+
 TEST_F(EmergencyRenewalTest, HoldTimeCountsFromTheLastRenewalInEveryTerm) {
   StartRenewedEmergency();
   EXPECT_FALSE(BootsWithin(3 * config.controller.emergency_hold_time));
