@@ -2,11 +2,18 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 
 from harness.deployment import HOSTS
-from harness.faults import replace_directory
+from harness.faults import (
+    end_processes,
+    list_process_names,
+    pause_processes,
+    replace_directory,
+    restart_processes,
+)
 from harness.metadata import destroy_etcd
 from harness.waiting import wait_until
 
@@ -111,3 +118,27 @@ def test_etcd_member_on_loopback_does_not_run_with_unlocked_memory(deployment):
         "the member has exited or created its database",
     )
     assert member.poll() == 1
+
+
+def test_cold_start_boots_another_server_if_the_only_witness_of_a_rack_is_dead(start_cluster):
+    cluster = start_cluster(nodes=9, racks=3, policy="adaptive", time_scale=100)
+    cluster.create_volume("share")
+    cluster.run("power", "cap", "--machines=5", "--soft")
+    wait_until(
+        lambda: {node["power_state"] for node in cluster.get_nodes().values()} == {"on", "off"},
+        "every shutdown has ended",
+    )
+    nodes = [node for node in cluster.get_nodes().values() if node["power_state"] == "on"]
+    racks = [node["rack"] for node in nodes]
+    witness = next(node["name"] for node in nodes if racks.count(node["rack"]) == 1)
+
+    with pause_processes(cluster, *list_process_names(cluster, "controller")):
+        end_processes(cluster, {node["pid"] for node in nodes}, signal.SIGPWR)
+        disable_node(cluster, witness)
+        restart_processes(cluster, *list_process_names(cluster, "controller"))
+    wait_until(lambda: cluster.get_nodes()[witness]["power_state"] == "failed", "it has failed")
+    # A cold start that waits refuses every change of the volumes.
+    wait_until(
+        lambda: cluster.run("volume", "create", "new", "--size=4M", exit_code=None).returncode == 0,
+        "the cold start has ended",
+    )

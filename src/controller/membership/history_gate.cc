@@ -27,6 +27,13 @@ std::string FormatBlockedReason(const std::vector<NodeId>& missing_nodes) {
       fmt::join(names, ", "), names.size() < missing_nodes.size() ? " and others" : "", kWaiverKey);
 }
 
+bool IsBootable(const NodeEntry& node) {
+  const NodePowerState state = node.observation.power_state;
+  return (state == NodePowerState::kOff || state == NodePowerState::kBooting) &&
+         node.observation.has_power_control() && !node.record().is_in_maintenance &&
+         !node.is_bmc_silent;
+}
+
 }  // namespace
 
 Task<Result<>> HistoryGate::Load() {
@@ -126,7 +133,8 @@ bool HistoryGate::IsPossibleLogger(NodeId id) const {
 }
 
 // A rack can serve alone, with log pairs of its own nodes. One missing witness cannot, so the rack
-// is present if any other of its nodes runs.
+// is present if any other of its nodes runs. If that witness has failed, the result therefore also
+// has one node of its rack that can be booted instead.
 std::vector<NodeId> HistoryGate::ListWitnessesOfAbsentRacks(
     const std::vector<NodeId>& missing_nodes) const {
   struct Rack {
@@ -134,6 +142,7 @@ std::vector<NodeId> HistoryGate::ListWitnessesOfAbsentRacks(
     bool has_running_node = false;
     bool has_running_witness = false;
     std::vector<NodeId> missing_witnesses;
+    std::optional<NodeId> bootable_node;
   };
   const FailureDomainMap& domains = cluster_.domains();
   std::map<FailureDomain, Rack> racks;
@@ -141,6 +150,7 @@ std::vector<NodeId> HistoryGate::ListWitnessesOfAbsentRacks(
     if (node.record().is_removed) continue;
     Rack& rack = racks[domains.GetDomain(id)];
     ++rack.node_count;
+    if (!rack.bootable_node && IsBootable(node)) rack.bootable_node = id;
     if (node.lifecycle.heartbeat_boot_id() == 0) continue;
     rack.has_running_node = true;
     rack.has_running_witness |= witnesses_->nodes.Contains(id);
@@ -154,6 +164,10 @@ std::vector<NodeId> HistoryGate::ListWitnessesOfAbsentRacks(
         rack.missing_witnesses.size() == 1 ? rack.has_running_node : rack.has_running_witness;
     if (is_present || rack.node_count == 1) continue;
     std::ranges::copy(rack.missing_witnesses, std::back_inserter(witnesses));
+    if (rack.missing_witnesses.size() == 1 && rack.bootable_node &&
+        cluster_.nodes().at(witnesses.back()).observation.power_state == NodePowerState::kFailed) {
+      witnesses.push_back(*rack.bootable_node);
+    }
   }
   return witnesses;
 }
