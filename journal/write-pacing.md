@@ -46,7 +46,7 @@ The delay from 90% of the bound remains, for a backlog that no home can reclaim.
 | The gates of `bulk-day` | Read p99 28.0 ms, write p99 32.5 ms, 69% of the volumes on target; the imports keep their rate | Half an hour at peak from a cold start, before hedges were limited and without a control run. Nothing protects the neighbours of a home that reclaims an import. |
 
 With a bound of 2 GiB on six servers, an overloaded import gets only 121 MiB/s, and 131 before the pipelined log writer. That loss is
-not diagnosed. `test_bulk_writes.py` required 128 of that configuration, and now requires it of the default one.
+not diagnosed. Those runs of 120 s were too short to compare; see `control-plane-review.md`.
 
 Two changes were not built:
 
