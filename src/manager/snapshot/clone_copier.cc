@@ -66,13 +66,18 @@ CloneCopier::CloneCopier(VolumeContext& volume, RunTable& runs, StateCommitter& 
 }
 
 template <typename Request>
-Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request) {
+Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request,
+                                                                 bool is_prefetch) {
   Network& network = volume_.host().runtime.network;
   request.volume = origin_.volume;
   request.version = origin_.version;
   const TimePoint issue_time = volume_.model_clock().GetTime();
   ScopedCount blocked_count;
   for (ScopedCount wait;; co_await volume_.clock().SleepFor(kRetryDelay)) {
+    if (is_prefetch && IsCopied(request.range)) {
+      co_return MakeError(ErrorCode::kUnavailable, "offset={} is already copied",
+                          request.range.offset);
+    }
     if (!origin_epoch_) co_await RefreshOriginRoute();
     if (!origin_epoch_) {
       wait = volume_.waits().BeginWait(WaitReason::kCloneOrigin);
@@ -83,9 +88,10 @@ Task<Result<typename Request::Response>> CloneCopier::CallOrigin(Request request
     if constexpr (requires { request.age; }) {
       request.age = volume_.model_clock().GetTime() - issue_time;
     }
-    RaisePriority(request);
+    const auto raise_priority = [&] { return !is_prefetch && RaisePriority(request); };
+    raise_priority();
     const auto call = CallPeer(network, manager, request, MakeSilenceTimeout(kFirstReadTimeout));
-    while (!call.is_ready() && origin_epoch_->epoch == request.epoch && !RaisePriority(request)) {
+    while (!call.is_ready() && origin_epoch_->epoch == request.epoch && !raise_priority()) {
       if (!co_await volume_.clock().WaitFor(call.completed(), kOverdueInterval)) {
         StartRouteRefresh();
       }
@@ -117,13 +123,13 @@ Task<> CloneCopier::CopyRange(ByteRange range) {
   const auto awaited =
       awaited_ranges_.insert(awaited_ranges_.end(), {range, volume_.model_clock().GetTime()});
   if (range.length <= kMaxVolumeRequestSize) {
-    co_await FillRange(range, /*is_zero=*/false);
+    co_await FillRange(range, std::nullopt);
   } else {  // A trim, which usually covers unallocated space.
     const uint64_t end_offset = std::min(AlignUp(range.end(), unit_size_), origin_.size);
     for (uint64_t offset = AlignDown(range.offset, unit_size_); offset < end_offset;) {
       const ByteRange window =
           GetAlignedPrefix(MakeRange(offset, end_offset), MapSnapshotRequest::kMaxLength);
-      co_await CopyWindow(window, kFullThreshold);
+      co_await CopyWindow(window, /*is_background=*/false);
       offset = window.end();
     }
   }
@@ -172,7 +178,7 @@ Task<> CloneCopier::CopyVolume() {
   while (copied_prefix_size_ < origin_.size) {
     const ByteRange window = GetAlignedPrefix(MakeRange(copied_prefix_size_, origin_.size),
                                               MapSnapshotRequest::kMaxLength);
-    co_await CopyWindow(window, kMaxBackgroundFill);
+    co_await CopyWindow(window, /*is_background=*/true);
     copied_prefix_size_ = window.end();
     if (window.end() % kScanSizePerTimeSlice == 0) co_await volume_.clock().SleepFor(kTimeSliceGap);
   }
@@ -294,11 +300,11 @@ Task<RangeSet> CloneCopier::MapOrigin(ByteRange window) {
   co_return allocated;
 }
 
-Task<> CloneCopier::CopyWindow(ByteRange window, double max_pressure) {
+Task<> CloneCopier::CopyWindow(ByteRange window, bool is_background) {
   if (IsCopied(window)) co_return;
   const RangeSet allocated = co_await MapOrigin(window);
   for (const ByteRange range : allocated.FindAbsent(window)) {
-    co_await FillRange(range, /*is_zero=*/true);
+    co_await FillRange(range, Payload());
   }
   Semaphore slots(kMaxBackgroundCopyCount);
   TaskScope copies;
@@ -308,19 +314,39 @@ Task<> CloneCopier::CopyWindow(ByteRange window, double max_pressure) {
           GetAlignedPrefix(MakeRange(offset, range.end()), kMaxVolumeRequestSize);
       offset = part.end();
       Semaphore::Permit permit = co_await slots.Acquire();
-      co_await io_.AwaitLowPressure(max_pressure);
-      copies.Spawn(RunWithPermit(FillRange(part, /*is_zero=*/false), std::move(permit)));
+      co_await io_.AwaitLowPressure(is_background ? kMaxBackgroundFill : kFullThreshold);
+      copies.Spawn(
+          RunWithPermit(is_background ? CopyInBackground(part) : FillRange(part, std::nullopt),
+                        std::move(permit)));
     }
   }
   co_await copies.Join();
 }
 
-Task<> CloneCopier::FillRange(ByteRange range, bool is_zero) {
+Task<> CloneCopier::CopyInBackground(ByteRange range) {
+  const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
+  const auto response =
+      co_await CallOrigin(ReadSnapshotRequest{.range = range}, /*is_prefetch=*/true);
+  if (!response) co_return co_await FillRange(range, std::nullopt);
+  TaskScope writes;
+  for (uint64_t position = 0; position < range.length;) {
+    // Before each record, because the clones of one snapshot fill the same logs concurrently.
+    co_await io_.AwaitLowPressure(kMaxBackgroundFill);
+    const uint64_t length =
+        std::min(range.length - position, AlignUp(io_.GetMaxRecordSize(), unit_size_));
+    writes.Spawn(
+        FillRange({range.offset + position, length}, response->data.Slice(position, length)));
+    position += length;
+  }
+  co_await writes.Join();
+}
+
+Task<> CloneCopier::FillRange(ByteRange range, std::optional<Payload> data) {
   const uint64_t end_offset = std::min(AlignUp(range.end(), unit_size_), origin_.size);
   for (uint64_t offset = AlignDown(range.offset, unit_size_); offset < end_offset;) {
     while (bitmap_.empty() || IsInProgress(offset)) co_await progressed_.Wait();
     const uint64_t max_end =
-        is_zero ? end_offset : std::min(end_offset, offset + kMaxVolumeRequestSize);
+        data ? end_offset : std::min(end_offset, offset + kMaxVolumeRequestSize);
     ByteRange units{offset, 0};
     while (units.end() < max_end && !IsMarked(units.end()) && !IsInProgress(units.end())) {
       units.length = std::min(units.length + unit_size_, max_end - offset);
@@ -329,7 +355,11 @@ Task<> CloneCopier::FillRange(ByteRange range, bool is_zero) {
     if (units.length == 0) continue;
     const auto active = active_ranges_.insert(active_ranges_.end(), units);
     co_await io_.AwaitLowPressure(kFullThreshold);
-    if (!is_zero) co_await CopyUnits(units);
+    if (!data) {
+      co_await CopyUnits(units);
+    } else if (!data->empty()) {
+      co_await WriteUnits(units, data->Slice(units.offset - range.offset, units.length));
+    }
     co_await MarkUnits(units);
     active_ranges_.erase(active);
     progressed_.NotifyAll();
@@ -340,17 +370,17 @@ Task<> CloneCopier::CopyUnits(ByteRange range) {
   const MemoryCharge charge(volume_.host().runtime.memory, MemoryUse::kSnapshots, range.length);
   const auto response = co_await CallOrigin(ReadSnapshotRequest{.range = range});
   if (response) {
-    // The logs can have filled during the read.
-    while (!IsAwaited(range) && io_.GetLogFillFraction() >= kMaxBackgroundFill) {
-      co_await volume_.clock().SleepFor(kRetryDelay);
-    }
-    if (!response->data.IsAllZeros()) co_await io_.QueueWrite(range, response->data);
-    co_await io_.AwaitCommits();
+    co_await WriteUnits(range, response->data);
   } else if (range.length > unit_size_) {
     for (const ByteRange half : SplitAtUnit(range)) co_await CopyUnits(half);
   } else {
     co_await StoreLoss({range});
   }
+}
+
+Task<> CloneCopier::WriteUnits(ByteRange range, Payload data) {
+  if (!data.IsAllZeros()) co_await io_.QueueWrite(range, std::move(data));
+  co_await io_.AwaitCommits();
 }
 
 Task<> CloneCopier::MarkUnits(ByteRange range) {

@@ -55,14 +55,20 @@ class CloneCopier {
   Task<> StoreLoss(std::vector<ByteRange> ranges);
   void StartRouteRefresh();
   Task<> RefreshOriginRoute();
-  // See BackgroundIo::AwaitLowPressure for `max_pressure`.
-  Task<> CopyWindow(ByteRange window, double max_pressure);
-  Task<> FillRange(ByteRange range, bool is_zero);
+  Task<> CopyWindow(ByteRange window, bool is_background);
+  // Reads `range` and waits for log space before its units become active, so a client that needs
+  // one of them copies only that unit, and does not wait for the background copy.
+  Task<> CopyInBackground(ByteRange range);
+  // Writes and marks the unmarked units of `range`. `data` is the snapshot's contents of `range`,
+  // which must then consist of whole units, or empty for zeros. If it is unset, the origin is read.
+  Task<> FillRange(ByteRange range, std::optional<Payload> data);
   Task<> CopyUnits(ByteRange range);
+  Task<> WriteUnits(ByteRange range, Payload data);
   Task<> MarkUnits(ByteRange range);
-  // Retries until the origin's manager answers, or fails with kIoError.
+  // Retries until the origin's manager answers, or fails with kIoError. A prefetch never becomes
+  // urgent, and fails instead of a further attempt once its range is copied.
   template <typename Request>
-  Task<Result<typename Request::Response>> CallOrigin(Request request);
+  Task<Result<typename Request::Response>> CallOrigin(Request request, bool is_prefetch = false);
   bool IsAwaited(ByteRange range) const;
   // Makes `request` urgent if a client waits for it. Returns true if that is a change.
   bool RaisePriority(ReadSnapshotRequest& request) const;

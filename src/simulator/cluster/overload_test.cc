@@ -59,6 +59,22 @@ TEST_F(ClusterOverloadTest, ClonesServeWhileTheirOriginIsRead) {
   }
 }
 
+TEST_F(ClusterOverloadTest, ReadOfACloneDoesNotWaitForTheBackgroundCopy) {
+  constexpr uint64_t kSize = 32 * kMiB;
+  StartCluster(MakeSmallConfig(2 * kGiB), {{.name = "share", .size = kSize}});
+  ASSERT_TRUE(Fill("share", {0, kSize}, 'a'));
+  ASSERT_TRUE(CreateSnapshot("share@old"));
+  Await(Sleep(2min));
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_TRUE(Await(GetLeader().CloneSnapshot({"share", "old"}, fmt::format("clone{}", index))));
+  }
+  for (uint64_t offset = 0; offset < kSize / 2; offset += kMiB) {
+    const TimePoint start_time = world_.clock().GetTime();
+    ASSERT_TRUE(IsFilled("clone15", {offset, 512}, 'a'));
+    ASSERT_LT(ToSeconds(world_.clock().GetTime() - start_time), 0.5);
+  }
+}
+
 TEST_F(ClusterOverloadTest, ManagerThatWaitsForAJournalReportsItsBrokenLinks) {
   Config config = MakeSmallConfig(kGiB);
   config.policy.name = "always-on";
