@@ -41,6 +41,7 @@ class StreamReconciler {
   bool IsDirected(const Stream& stream) const;
   bool IsHealthy(const StreamAppender& appender) const;
   bool IsUsable(const DiskStatus& disk) const;
+  bool IsUsable(const LogPair& pair) const;
   bool IsConverged() const;
 
   void SealObsoleteStreams();

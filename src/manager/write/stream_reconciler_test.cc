@@ -58,5 +58,26 @@ TEST_F(StreamReconcilerTest, CachedNodeRecordOpensNoStreamOnANodeThatHasStartedT
   EXPECT_EQ(CountProbeHits("manager.stream_open_conflict"), 1);
 }
 
+TEST_F(StreamReconcilerTest, ConfirmationOfAFailedMemberDoesNotDelayTheNextPair) {
+  world_.fabric().Partition(GetManagerAddress(directive_.epoch), GetNodeAddress(7));
+  directive_.log_pairs = {{DiskId{3, 0}, DiskId{7, 0}}};
+  world_.RunFor(200ms);
+  KillNode(7);
+  directive_.log_pairs = {{DiskId{1, 0}, DiskId{3, 0}}};
+  world_.RunFor(200ms);
+  EXPECT_TRUE(HasStreamOn(1));
+}
+
+TEST_F(StreamReconcilerTest, StalledDirectedStreamDoesNotReplaceAWorkingOne) {
+  Write(kBlock, 'a');
+  GetProcess(3).Pause();
+  Write(kBlock, 'b');
+  directive_.log_pairs.pop_back();
+  world_.RunFor(200ms);
+  const TimePoint start_time = GetTime();
+  Write(kBlock, 'c');
+  EXPECT_LT(GetTime() - start_time, 100ms);
+}
+
 }  // namespace
 }  // namespace spindown::manager

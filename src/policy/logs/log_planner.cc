@@ -17,6 +17,10 @@ constexpr double kHotDiskCost = 3;
 // Three time constants of the write rates.
 constexpr Duration kRateLearningTime = 6min;
 
+// The nodes of a lost rack are declared failed one by one. A group replaces no working member for
+// this time after each, because the other members of that rack only appear to work.
+constexpr Duration kFailureHoldTime = 15s;
+
 constexpr size_t kGroupSize = 4;
 constexpr size_t kPairsPerGroup = kGroupSize / 2;
 
@@ -390,8 +394,32 @@ void LogPlanner::InheritAssignments(const ClusterModel& model) {
   }
 }
 
+void LogPlanner::RecordFailures(const ClusterModel& model) {
+  for (const NodeModel& node : model.nodes) {
+    if (node.power_state != NodePowerState::kFailed) {
+      failed_nodes_.erase(node.id);
+      continue;
+    }
+    if (!failed_nodes_.insert(node.id).second) continue;
+    const auto shares_domain = [&](DiskId id) {
+      return !model.domains.AreSeparate(id.node, node.id);
+    };
+    for (LogGroup& group : groups_) {
+      if (std::ranges::any_of(group.disks, shares_domain)) group.failure_time = model.time;
+    }
+  }
+}
+
+bool LogPlanner::MustKeepMembers(const ClusterModel& model, const LogGroup& group) {
+  const auto is_throttling = [&](DiskId id) { return IsThrottling(model.GetDisk(id)); };
+  return model.IsWithin(group.change_time, kParameters.logs.min_change_interval) ||
+         (model.IsWithin(group.failure_time, kFailureHoldTime) &&
+          std::ranges::none_of(group.disks, is_throttling));
+}
+
 std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& model,
                                                            LogAssignment& result) {
+  RecordFailures(model);
   Selection selection;
   for (LogGroup& group : groups_) {
     for (const DiskId id : std::exchange(group.disks, {})) {
@@ -408,7 +436,7 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     LeaveSleepingHomeNodes(model, group.disks);
-    if (model.IsWithin(group.change_time, kParameters.logs.min_change_interval)) {
+    if (MustKeepMembers(model, group)) {
       FillGroup(model, group.disks, selection);
     } else {
       const std::vector<DiskId> previous_disks = group.disks;

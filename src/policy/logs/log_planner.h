@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,7 @@ class LogPlanner {
     std::optional<DiskId> stripe_disk;
     double load = 0;  // As a share of what one group should take.
     std::optional<TimePoint> change_time;
+    std::optional<TimePoint> failure_time;  // Of the last node in a member's failure domain.
   };
 
   // Both are shares of what one group should take.
@@ -33,12 +35,15 @@ class LogPlanner {
   void InheritAssignments(const ClusterModel& model);
   void ResizeGroups(const ClusterModel& model);
   void AssignVolumes(const ClusterModel& model);
+  void RecordFailures(const ClusterModel& model);
+  static bool MustKeepMembers(const ClusterModel& model, const LogGroup& group);
   // Selects the disks of each group, and returns its log pairs.
   std::vector<std::vector<LogPair>> UpdateGroups(const ClusterModel& model, LogAssignment& result);
 
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;
   VolumeMap<size_t> group_indexes_;
+  std::set<NodeId> failed_nodes_;  // As of the previous plan.
   bool has_planned_ = false;
   // The time of the first plan, if it started from restored groups. Write rates and steady volumes
   // are unknown for a while afterwards, which must not change the groups.

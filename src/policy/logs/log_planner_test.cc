@@ -37,5 +37,25 @@ TEST_F(LogPlannerTest, NextPolicyKeepsTheManagersAndLogPairsOfEveryVolume) {
   }
 }
 
+TEST_F(LogPlannerTest, GroupKeepsItsWorkingMembersWhileTheNodesOfARackAreDeclaredFailed) {
+  StartCluster(12, 4);
+  for (auto& [id, node] : cluster_.nodes) node.record.rack = fmt::format("r{}", (id - 1) / 4);
+  for (int count = 0; count < 24; ++count) read_rates_[CreateVolume(400 * kGiB)] = 10;
+  RunFor(1h);
+  const auto get_members = [&] { return plan_.roles.log_groups.at(0).disks; };
+  ASSERT_GE(get_members().size(), 3);
+  const DiskId expensive_member = get_members()[1];
+  // The last node of the first member's rack, which has no log.
+  const NodeId failed_node = (get_members()[0].node + 3) / 4 * 4;
+  ASSERT_EQ(std::ranges::count(get_members(), failed_node, &DiskId::node), 0);
+
+  cluster_.nodes.at(failed_node).power_state = NodePowerState::kFailed;
+  GetDisk(expensive_member).log_fill_fraction = kThrottleThreshold - 0.01;
+  RunFor(kStep);
+  EXPECT_THAT(get_members(), testing::Contains(expensive_member));
+  RunFor(30s);
+  EXPECT_THAT(get_members(), testing::Not(testing::Contains(expensive_member)));
+}
+
 }  // namespace
 }  // namespace spindown
