@@ -31,7 +31,12 @@ The rate limit of hedges and the pipelined log writer were suspected, and play n
 | --- | --- | --- |
 | 81f9b39e | 2 | 2 |
 | 81f9b39e with the fixes | 0 | 0 |
+| An unpublished commit with reports of changed volumes only | 2 | 2 |
+| That with only the planner's hold | 2 | 0 |
+| That with only the shorter wait for confirmations | 0 | 2 |
+| That with all three fixes | 0 | 0 |
 
+The third fix was measured by itself only in its test, where a write takes under 0.1 s instead of 1.3 s.
 Commit 583e4077 passes 171 seeds without the fixes, because its executions differ. The three tests fail on its code too.
 
 ## What remains
