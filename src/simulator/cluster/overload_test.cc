@@ -61,7 +61,9 @@ TEST_F(ClusterOverloadTest, ClonesServeWhileTheirOriginIsRead) {
 
 TEST_F(ClusterOverloadTest, ReadOfACloneDoesNotWaitForTheBackgroundCopy) {
   constexpr uint64_t kSize = 32 * kMiB;
-  StartCluster(MakeSmallConfig(2 * kGiB), {{.name = "share", .size = kSize}});
+  Config config = MakeSmallConfig(2 * kGiB);
+  config.node.cache_size = 0;
+  StartCluster(config, {{.name = "share", .size = kSize}});
   ASSERT_TRUE(Fill("share", {0, kSize}, 'a'));
   ASSERT_TRUE(CreateSnapshot("share@old"));
   Await(Sleep(2min));
