@@ -90,7 +90,7 @@ Result<> VerifyFile(const std::filesystem::path& path) {
   const std::string saved_hash = saved->substr(0, saved->find('\n') + 1);
   const Result<std::string> hash = HashFile(path);
   const bool is_intact = hash == saved_hash;
-  RecordVerification(path, saved_hash + (is_intact ? attributes : ""));
+  if (!saved_hash.empty()) RecordVerification(path, saved_hash + (is_intact ? attributes : ""));
   if (is_intact) return {};
   SPINDOWN_RETURN_IF_ERROR(hash);
   SPINDOWN_RETURN_IF_ERROR(CheckQcow2Bounds(path));

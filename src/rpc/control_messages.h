@@ -256,7 +256,7 @@ struct NodeReport {
   bool is_unknown_to_peers = false;
   MemoryReport memory;
   RequestProfile new_samples;  // Since the previous report, which may have been lost.
-  uint64_t sequence = 0;  // Increases within a boot.
+  uint64_t sequence = 0;       // Increases within a boot.
   // The leader ignores the report unless it has applied this one or a later one. 0 requires none.
   uint64_t base_sequence = 0;
   // Omitted from `volumes`, because their reports have been the same since `base_sequence`.
@@ -296,9 +296,9 @@ struct RequestHeartbeatRequest {
 struct ProbeLeaderResponse {
   // An encoded EmergencyRecord that the store has not accepted yet. A successor continues it.
   std::string unsaved_emergency;
-  // The PowerOrderRecord::version with which it would be stored. 0 from an earlier release.
+  // The PowerOrderRecord::version with which it would be stored. 0 without a copy.
   uint64_t emergency_version = 0;
-  // The encoded PowerOrderRecord of that version. Empty from an earlier release.
+  // The encoded PowerOrderRecord of that version.
   std::string emergency_order;
 };
 
@@ -309,7 +309,7 @@ struct ProbeLeaderRequest {
 
   uint32_t feature_level = 1;
   std::string api_url;
-  // The standby's copy, possibly from an earlier term. Empty from an earlier release.
+  // The standby's copy, possibly from an earlier term.
   ProbeLeaderResponse inherited_emergency;
 };
 

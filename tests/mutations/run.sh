@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Applies each deliberate bug to a temporary copy of the sources, and requires that the fault
 # simulation reports a broken promise. A crash or a timeout alone does not count. A patch
-# with a line "Caught by the unit tests of: MODULE" must fail one of those tests instead.
+# with a line "Caught by the unit tests of: MODULE" must fail one of those tests instead, and one
+# with a line "Caught by the checker: NAME" must cause that violation.
 # Usage: run.sh [SEED_COUNT] [JOB_COUNT]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -21,7 +22,7 @@ build_target() {
 }
 
 expect_broken_promise() {
-  local pattern='^seed [0-9]*: \(P[1-4]\|cap\|plan\|overload\)'
+  local pattern="^seed [0-9]*: \(${1:-P[1-4]\|cap}\)"
   build_target spindown
   build/develop/spindown simulate-faults --count "$seed_count" --jobs "$job_count" \
     >/dev/null 2>violations.txt || true
@@ -40,11 +41,12 @@ missed_patches=()
 for patch in tests/mutations/*.patch; do
   echo "== $(basename "$patch" .patch)"
   module=$(sed --quiet 's/^Caught by the unit tests of: //p' "$patch")
+  checker=$(sed --quiet 's/^Caught by the checker: //p' "$patch")
   git apply "$patch"
   if [[ -n $module ]]; then
     expect_failed_unit_test "$module" || missed_patches+=("$patch")
   else
-    expect_broken_promise || missed_patches+=("$patch")
+    expect_broken_promise "$checker" || missed_patches+=("$patch")
   fi
   git apply --reverse "$patch"
 done

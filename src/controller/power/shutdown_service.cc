@@ -236,7 +236,6 @@ Result<> ShutdownService::RenewEmergency(Duration deadline, Duration age, const 
   }
   SPINDOWN_RETURN_IF_ERROR(order_.AdmitRenewal(origin));
   if (!is_known) {
-    environment_.probes().RecordHit("controller.emergency_restarted_by_renewal");
     BeginEmergency(std::max(deadline - age, Duration::zero()), origin);
     return {};
   }

@@ -125,6 +125,15 @@ bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
       homes, [&](DiskId home) { return model_.domains.AreSeparate(home.node, node); });
 }
 
+SpaceMap::Fit SpaceMap::GetBestFit(NodeId node, const Query& query, bool is_partner) const {
+  Fit fit = Fit::kFull;
+  for (uint32_t index = 0; index < nodes_[node].disks.size() && fit != Fit::kGood; ++index) {
+    fit = std::min(fit, GetFit({node, index}, query));
+  }
+  // Disks fill in another order than those that they mirror, which must not end the partnership.
+  return query.is_striped && is_partner && fit != Fit::kFull ? Fit::kGood : fit;
+}
+
 std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
                                          absl::FunctionRef<bool(NodeId)> is_eligible) const {
   using Rank = std::tuple<bool, bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
@@ -145,12 +154,7 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
               model_.kind == PolicyKind::kAlwaysOn ? node.usage.size : 0, LocalityRank(),
               GetRackRank(node, request), id);
     if (best && rank > *best) return;
-    Fit& fit = std::get<Fit>(rank) = Fit::kFull;
-    for (uint32_t index = 0; index < node.disks.size() && fit != Fit::kGood; ++index) {
-      fit = std::min(fit, GetFit({id, index}, query));
-    }
-    // Disks fill in another order than those that they mirror, which must not end the partnership.
-    if (request.is_striped && id == partner && fit != Fit::kFull) fit = Fit::kGood;
+    const Fit fit = std::get<Fit>(rank) = GetBestFit(id, query, id == partner);
     if (fit == Fit::kFull || (best && rank > *best)) return;
     std::get<LocalityRank>(rank) = GetLocalityRank(id, query, fit);
     if (!best || rank < *best) best = rank;

@@ -135,6 +135,7 @@ class SpaceMap {
   void CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign);
   void CountNodeInRack(const NodeSpace& node, int sign);
   Fit GetFit(DiskId id, const Query& query) const;
+  Fit GetBestFit(NodeId node, const Query& query, bool is_partner) const;
   int GetRoleMismatch(const NodeSpace& node, const HomeRequest& request, bool has_partner) const;
   int GetEmptyNodeMismatch(const HomeRequest& request, bool has_partner) const;
   std::optional<size_t> FindRequiredRack(const HomeRequest& request) const;

@@ -51,11 +51,11 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
     // end, and the disk would attract the reads of its other volumes.
     if (!has_home || (is_spinning && !has_spinning_home && state.is_awake())) {
       MarkServingDisk(model, volume, id, state.cause, use);
-      if (!group.copy_targets.empty()) use.is_copying = true;
+      use.is_copying |= !group.copy_targets.empty();
     } else if (state.power_state == VolumePowerState::kActive) {
       const bool is_overloaded = state.last_overload_time && !state.is_commanded;
       MarkServingDisk(model, volume, id, is_overloaded ? EnergyCause::kReadLoad : state.cause, use);
-      if (!group.copy_targets.empty()) use.is_copying = true;
+      use.is_copying |= !group.copy_targets.empty();
     }
     if (volume.volume_class() == VolumeClass::kLatency) use.has_latency_home = true;
     if (!model.nodes[id.node].is_avoided) {
