@@ -69,11 +69,15 @@ class CheckedPolicy final : public PowerPolicy {
 
  private:
   void CheckObservation(const ClusterObservation& copy) const {
-    // The caller can be a deposed leader, whose time differs.
-    const Leader* const leader = options_.find_leader();
-    if (leader == nullptr || leader->observation().time != copy.time) return;
+    // The caller is one of the leaders that have taken a copy at this instant.
+    std::vector<const Leader*> leaders = options_.list_leaders();
+    std::erase_if(leaders,
+                  [&](const Leader* leader) { return leader->observation().time != copy.time; });
     const auto encode = [](const auto& entry) { return EncodeObservation(entry.second); };
-    if (!std::ranges::equal(copy.volumes, leader->observation().volumes, {}, encode, encode)) {
+    const auto is_copied = [&](const Leader* leader) {
+      return std::ranges::equal(copy.volumes, leader->observation().volumes, {}, encode, encode);
+    };
+    if (!leaders.empty() && std::ranges::none_of(leaders, is_copied)) {
       options_.report_violation("plan: the policy's copy of the volumes lacks a change");
     }
   }

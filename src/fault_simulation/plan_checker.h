@@ -9,7 +9,7 @@
 namespace spindown::fault_simulation {
 
 struct PlanCheckerOptions {
-  std::function<const Leader*()> find_leader;
+  std::function<std::vector<const Leader*>()> list_leaders;
   std::function<void(std::string)> report_violation;
 };
 

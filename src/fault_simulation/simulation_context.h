@@ -97,7 +97,7 @@ struct SimulationContext {
     SimulatedClusterOptions options = scenario.cluster;
     if (!scenario.checks_plans) return options;
     options.make_policy = [this](const Config& config) {
-      return MakeCheckedPolicy(config, {[this] { return cluster.FindLeader(); },
+      return MakeCheckedPolicy(config, {[this] { return cluster.ListLeaders(); },
                                         [this](std::string text) { ReportViolation("{}", text); }});
     };
     return options;

@@ -160,6 +160,15 @@ Leader* SimulatedCluster::FindLeader() {
   return elected == nullptr ? nullptr : elected->controller.leader();
 }
 
+std::vector<const Leader*> SimulatedCluster::ListLeaders() {
+  std::vector<const Leader*> leaders;
+  for (const auto& process : controllers_) {
+    const Leader* const leader = process == nullptr ? nullptr : process->controller.leader();
+    if (leader != nullptr) leaders.push_back(leader);
+  }
+  return leaders;
+}
+
 void SimulatedCluster::SpawnOnLeader(const std::function<Task<>(Controller&)>& make_task) {
   ControllerProcess* const elected = FindElectedProcess();
   SPINDOWN_CHECK(elected != nullptr);

@@ -56,6 +56,8 @@ class SimulatedCluster {
   // Returns the leader that the metadata store names, or null. Valid until the next event.
   Leader* FindLeader();
   VirtualProcess* FindLeaderProcess();
+  // Includes the deposed leaders that have not noticed their successor.
+  std::vector<const Leader*> ListLeaders();
   // Counts the reset requests of the leader with that LeaderRecord::term_id.
   uint64_t CountBmcResets(uint64_t term_id) { return reset_counts_[term_id]; }
   // The result is valid until the caller's next suspension.
