@@ -35,3 +35,15 @@ matters only when every member supports it. Nothing is gated on it yet, because 
 of changed keys would need an entry for every later change. One table of the released defaults serves both
 purposes instead: a saved value that equals its entry was not chosen by anyone, and a key that is in the table
 but no longer exists was deleted.
+
+## Deleting a field
+
+A field's number is its position, so deleting a member renumbered the later ones, and only a golden-bytes test of that very field noticed.
+
+| Option | Assessment |
+| --- | --- |
+| A number on each of about 800 fields | Every struct and designated initializer changes, and the positional encoding of logs still needs positions. |
+| `.proto` files | The same, plus generated types without `Payload` or `Duration`. |
+| `Reserved<T>`, and a dump that the lint step compares | Chosen. No existing byte changes. libclang supplies the names and defaults, which `boost::pfr` 1.81 cannot. The check takes 37 CPU seconds. |
+
+The dump has a default as its source text, so it misses a changed value of a named constant.

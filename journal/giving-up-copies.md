@@ -48,3 +48,10 @@ the remaining home during a migration, and checks that the source stays.
 - The reconciler counted a leaving home as a copy when it removed unreadable homes. In seeds 21300639 and 23102453
   the drop was stored but its commit timed out, and a desired home was lost during the retries. Both homes then left
   the run, so nothing held back truncation. A leaving home now counts neither as a copy nor as a second rack.
+
+## Consent to a single copy
+
+`--destroyed` without repair space left runs with one home, also for new writes, and said so only afterwards. It now runs the real repair
+planner on a copy of the state, and refuses without `--allow-single-copy` if a run would keep one home. Comparing free bytes was rejected, because it ignores
+racks, run sizes and the homes' partners. [A review](review-log-pipeline-and-power-defaults.md) found the estimate exact in eight clusters.
+The estimate has not been timed with 30,000 volumes.

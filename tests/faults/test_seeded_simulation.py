@@ -60,11 +60,7 @@ class LivenessViolation(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=LivenessViolation, reason="seeds-miss-deadlines")
-@pytest.mark.parametrize(
-    "seed, message",
-    [(seed, "availability:") for seed in (104070325, 104076382, 106028817, 106038285)]
-    + [(106023895, "convergence: timeout in")],
-)
+@pytest.mark.parametrize("seed, message", [(110005153, "availability:")])
 def test_volumes_serve_within_their_deadline(seed, message):
     result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
     if f"seed {seed}: {message}" in result.stderr:
