@@ -41,7 +41,7 @@ The new case is valid: it gets 147 MiB/s with a steady backlog. But it has a lar
 
 I first restored the old case as an expected failure, which was wrong: it passed at the next rebase, and then failed again. The rate
 oscillates with a period of about 25 s, the old case averaged 60 s, and `simulate_load` reads 11 or 12 intervals, depending on its polling.
-One seed gave 124 or 136 MiB/s. The case now runs for 600 s, with its first configuration and limit. No second model has checked that change.
+One seed gave 124 or 136 MiB/s. The case now runs for 600 s, with its first configuration and limit. [A second model](promise-check-of-0.4.0.md) has checked that change.
 
 | Build | Seeds 1 to 3 over 600 s, MiB/s |
 | --- | --- |
