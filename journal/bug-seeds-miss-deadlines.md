@@ -13,7 +13,8 @@
 | 106023895 | After a restore, two witnesses never stay powered on. Their declaration as destroyed had failed, because they had not joined yet. |
 
 Release 0.4.0 changed the execution of every seed. These five pass now, which shows no fix; they are in `regression_seeds.txt`.
-Seed 110005153 fails instead: with snapshots and logs of 64 KiB, a volume does not serve for 70 s. Its trace was not read.
+Seed 110005153 fails instead: with snapshots and logs of 64 KiB, a volume does not serve for 70 s. So does 110028962, for 84 s, and in 110020475 writes wait for log space
+until the end. Their traces were not read.
 
 **Cause.** Not established. In the second seed the preservations complete in steps of 10 s, which suggests consecutive spin-ups. Seeds
 106028817 and 106023895 may be faults of the checker and of the simulated operator; neither was changed.
