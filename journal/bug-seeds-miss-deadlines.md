@@ -14,7 +14,8 @@
 
 Release 0.4.0 changed the execution of every seed. These five pass now, which shows no fix; they are in `regression_seeds.txt`.
 Seed 110005153 fails instead: with snapshots and logs of 64 KiB, a volume does not serve for 70 s. So does 110028962, for 84 s, and in 110020475 writes wait for log space
-until the end. Their traces were not read.
+until the end. All three have snapshots and logs of 64 KiB. In the first two, over 200 of the last 400 probes are writes that await a preservation, and no log is over a third full.
+In the third, the volume keeps committing records and replacing streams, while the loggers refuse appends for lack of space.
 
 **Cause.** Not established. In the second seed the preservations complete in steps of 10 s, which suggests consecutive spin-ups. Seeds
 106028817 and 106023895 may be faults of the checker and of the simulated operator; neither was changed.

@@ -170,14 +170,20 @@ Task<> Scrubber::ReportDamage() {
       co_await disk.damage_recorded().Wait();
       continue;
     }
+    bool has_failed = false;
     for (const auto& [key, range] : reports) {
-      if (!co_await options_.report_damage(key, range) || !disk.homes().contains(key)) continue;
+      const Result<> reported = co_await options_.report_damage(key, range);
+      has_failed |= !reported;
+      if (!reported || !disk.homes().contains(key)) continue;
       options_.runtime.probes.RecordHit("extent_store.damage_reported");
       LocalHome& home = *disk.homes().at(key);
       if (home.entry.scrub.damaged_range == range) home.entry.scrub.damaged_range = {};
       disk.UpdateEntry(home);
     }
-    co_await options_.runtime.model_clock.SleepFor(ScrubSchedule::kPollInterval);
+    // `status` counts a damaged home until its report arrives, so only a retry is delayed.
+    if (!has_failed) continue;
+    co_await options_.runtime.model_clock.WaitFor(disk.damage_recorded(),
+                                                  ScrubSchedule::kPollInterval);
   }
 }
 

@@ -118,6 +118,21 @@ TEST_F(ScrubberTest, DamageIsKeptUntilItsReportSucceeds) {
   EXPECT_THAT(reported_ranges_, testing::ElementsAre(ByteRange{kRun.offset + kGiB, 64 * kKiB}));
 }
 
+TEST_F(ScrubberTest, EarlierReportDoesNotDelayNewDamage) {
+  for (HomeId id = 1; id <= 3; ++id) AddHome(id, /*is_preallocated=*/false);
+  const auto damage_home = [&](HomeId id) {
+    const LocalHomePtr home = disk_->OpenHome({.volume = 1}, {.id = id, .run = kRun}).value();
+    disk_->RecordDamage(*home, {kRun.offset, 64 * kKiB});
+    world_.RunFor(1ms);
+  };
+  damage_home(1);
+  report_status_ = MakeError(ErrorCode::kUnavailable, "no manager");
+  damage_home(2);
+  report_status_ = {};
+  damage_home(3);
+  EXPECT_EQ(reported_ranges_.size(), 3);
+}
+
 TEST_F(ScrubberTest, EachScrubRepairsTheCheckpointsTheJournalAndThePages) {
   constexpr HomeReference kHome{.id = 1, .run = {0, 768 * kMiB}};
   const LocalHomePtr home = disk_->OpenHome({.volume = 1}, kHome).value();

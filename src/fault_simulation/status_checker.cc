@@ -1,5 +1,8 @@
 #include "fault_simulation/status_checker.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "controller/volumes/volume_status.h"
@@ -30,7 +33,15 @@ void StatusChecker::CheckCopyCounts() {
   next_check_time_ = now + kCheckInterval;
   Leader* const leader = context_.cluster.FindLeader();
   if (leader == nullptr) return;
-  if (std::exchange(term_, leader->store().term()) != term_) failed_boot_ids_.clear();
+  if (std::exchange(term_, leader->store().term()) != term_) {
+    failed_boot_ids_.clear();
+    refreshed_streams_.clear();
+    refresh_.reset();
+  }
+  if (refresh_ && refresh_->is_ready()) {
+    refresh_.reset();
+    next_scan_time_ = now;
+  }
 
   const ClusterState& cluster = leader->cluster();
   ReportedCopies reported;
@@ -51,8 +62,34 @@ void StatusChecker::CheckCopyCounts() {
   }
   if (reported == scanned_copies_ && now < next_scan_time_) return;
   next_scan_time_ = now + kScanInterval;
+  scanned_copies_ = reported;
+  OmitOutdatedCounts(*leader, reported);
   durability_.CheckReportedCopies(reported);
-  scanned_copies_ = std::move(reported);
+}
+
+void StatusChecker::OmitOutdatedCounts(Leader& leader, ReportedCopies& reported) {
+  const auto is_down = [&](const StreamMember& member) {
+    return reported.down_nodes.contains(member.disk.node);
+  };
+  std::set<std::pair<VolumeId, StreamId>> streams;
+  for (const auto& [id, volume] : leader.cluster().volumes()) {
+    if (reported.down_nodes.empty() || reported.copy_counts.at(id) < 2) continue;
+    for (const StreamRecord& stream : context_.GetMetadata<VolumeState>(id).streams) {
+      const auto is_same_pair = [&](const StreamCopies& copies) {
+        return stream.IsOnPair(copies.disks);
+      };
+      if (std::ranges::any_of(stream.members, is_down) &&
+          std::ranges::none_of(volume.observation.report.stream_copies, is_same_pair) &&
+          (refresh_ || !refreshed_streams_.contains({id, stream.id}))) {
+        streams.emplace(id, stream.id);
+      }
+    }
+  }
+  for (const auto& [id, stream_id] : streams) reported.copy_counts.erase(id);
+  if (streams.empty() || refresh_) return;
+  spdlog::info("the status checker requests reports for {} unreported streams", streams.size());
+  refreshed_streams_.merge(streams);
+  refresh_ = leader.RefreshReports();
 }
 
 bool StatusChecker::IsKnownToBeDown(const NodeEntry& node) {

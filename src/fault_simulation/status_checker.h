@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "fault_simulation/durability_checker.h"
 #include "fault_simulation/simulation_context.h"
@@ -10,6 +12,9 @@ namespace spindown::fault_simulation {
 
 // Checks that `status` shows no more copies than the simulated disks hold. A destroyed copy may
 // count only while the leader has no evidence of the crash or the restart of its node.
+//
+// It reads the leader's cached counts. Those may lack a log stream that has opened since the last
+// report. If such a stream is on a node that is down, it first requests reports, as `status` does.
 class StatusChecker {
  public:
   StatusChecker(SimulationContext& context, DurabilityChecker& durability)
@@ -26,6 +31,8 @@ class StatusChecker {
   bool HasRejoined(const NodeEntry& node) const;
   void CheckHomes(const ClusterState& cluster, const VolumeState& state,
                   const ReportedCopies& reported);
+  // Removes the counts of the volumes that must be refreshed first, and starts that refresh.
+  void OmitOutdatedCounts(Leader& leader, ReportedCopies& reported);
 
   SimulationContext& context_;
   DurabilityChecker& durability_;
@@ -34,6 +41,9 @@ class StatusChecker {
   uint64_t term_ = 0;
   std::map<NodeId, BootId> failed_boot_ids_;  // In `term_`.
   ReportedCopies scanned_copies_;
+  std::optional<Future<Result<>>> refresh_;
+  // The streams that were stored before the last refresh of `term_` started.
+  std::set<std::pair<VolumeId, StreamId>> refreshed_streams_;
 };
 
 }  // namespace spindown::fault_simulation

@@ -104,6 +104,7 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     if (omits_reports) request.report.reset();
     request.report_time = delayed_report_time.value_or(leader_time_);
     request.restore_generation = restore_generation;
+    request.unlisted_revision = unlisted_revision;
     const auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
                                             std::move(request), 500ms);
     if (!response || response->version < version) continue;

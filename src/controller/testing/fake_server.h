@@ -60,6 +60,7 @@ class FakeServer final : public ServerProcess {
   bool is_unknown_to_peers = false;
   bool has_damaged_homes = false;
   uint64_t restore_generation = 0;
+  Revision unlisted_revision = 0;
   NodeId leaving_home_node = 0;
 
   // The state of the node, which tests inspect and modify.

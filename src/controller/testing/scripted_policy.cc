@@ -5,6 +5,9 @@
 namespace spindown {
 
 const PowerPlan& ScriptedPolicy::UpdatePlan(const ClusterObservation& cluster) {
+  for (const auto& [id, volume] : cluster.volumes) {
+    script_.observed_needed_nodes[id] = volume.report.needed_nodes;
+  }
   return plan_ = MakePlan(cluster, cluster.cap);
 }
 

@@ -19,6 +19,8 @@ struct PolicyScript {
   bool ignores_commands = false;
   NodeId preferred_manager = 1;
   std::map<VolumeId, std::string> histories;
+  // The VolumeReport::needed_nodes that the last plan has observed.
+  std::map<VolumeId, std::vector<NodeId>> observed_needed_nodes;
 };
 
 // Places every run on disk 0 of n01 and n02.

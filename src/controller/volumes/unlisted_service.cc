@@ -313,13 +313,13 @@ Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
     }
     awaited_nodes.insert(node.id());
     volume->observation.report.blocked_reason = "an adopted home on " + FormatNodeName(node.id());
-    cluster_.MarkVolumeChanged(id);
     if (!node.is_running()) continue;
     const RelabelHomeRequest request{
         home.disk, home.key, {id, volume->record().nonce, home.new_id}, kAdoptedWatermark};
     calls.push_back(CallPeer(environment_.network(), node.peer, request, kCallTimeout));
   }
   volume->observation.report.needed_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
+  cluster_.MarkVolumeChanged(id);
   for (const PendingCall<EmptyResponse>& call : calls) std::ignore = co_await call;
   const bool is_complete = awaited_nodes.empty();
   co_return is_complete;

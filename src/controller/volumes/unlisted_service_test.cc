@@ -79,6 +79,21 @@ TEST_F(UnlistedServiceTest, AdoptionTakesTheNewestIntactHome) {
   EXPECT_EQ(AdoptAndGetSelectedNode(), 2);
 }
 
+TEST_F(UnlistedServiceTest, PolicyObservesTheEndOfTheRelabellingBeforeItsCommit) {
+  StoreUnlistedHome(3, {10});
+  ASSERT_EQ(AdoptAndGetSelectedNode(), 3);
+  ASSERT_THAT(script.observed_needed_nodes[1], ElementsAre(3));
+
+  GetServer(3).unlisted_revision = PutRecord(metadata, UnlistedDataRecord{.id = 3});
+  const VolumeEntry& volume = GetLeader().cluster().volumes().at(1);
+  ASSERT_TRUE(world.RunUntil([&] { return volume.observation.report.needed_nodes.empty(); }, 2min));
+  metadata.SetFaults({.is_unavailable = true});
+  GetLeader().SetReclaimAll(true);  // Requests a plan.
+  world.RunFor(500ms);
+  ASSERT_FALSE(volume.record().adopted_homes.empty());
+  EXPECT_TRUE(script.observed_needed_nodes[1].empty());
+}
+
 TEST_F(UnlistedServiceTest, AdoptionPrefersADamagedHomeToAnUnfinishedCopy) {
   StoreUnlistedHome(2, {});
   StoreUnlistedHome(3, {10});
