@@ -1,8 +1,9 @@
 // plan_cost NODES VOLUMES READ_PERCENT MINUTES
 //
 // Measures the CPU time of the default policy's calls. The volumes fill 4 TB for each node, and
-// READ_PERCENT of them are read and written. The cluster follows each plan at once. It also prints
-// a checksum of all placements and plans, which an optimization must not change.
+// READ_PERCENT of them are read and written. The others report a few writes once a minute. The
+// cluster follows each plan at once. It also prints a checksum of all placements and plans, which
+// an optimization must not change.
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
@@ -19,7 +20,9 @@
 namespace spindown {
 namespace {
 
-constexpr Duration kStep = 5s;
+constexpr Duration kReportInterval = 5s;
+constexpr Duration kQuietReportInterval = 1min;
+constexpr Duration kStep = 250ms;  // Between two plans.
 constexpr uint32_t kDiskCount = 12;
 constexpr uint32_t kRackSize = 30;
 constexpr double kBytesPerNode = 4e12;
@@ -60,11 +63,13 @@ class PlanBenchmark {
     MeasureCall("first plan", [&] { plan_ = &policy_->UpdatePlan(cluster_); });
     for (Duration elapsed = kStep; elapsed <= duration; elapsed += kStep) {
       FollowPlan();
-      AddRequests();
-      AdvanceTime(kStep - 200ms);
-      MeasureCall("plan after all reports", [&] { plan_ = &policy_->UpdatePlan(cluster_); });
-      AdvanceTime(200ms);
-      MeasureCall("plan without a change", [&] { plan_ = &policy_->UpdatePlan(cluster_); });
+      AddRequests(elapsed);
+      AdvanceTime(kStep);
+      SortAndDeduplicate(changed_ids_);
+      const double start_time = GetCpuMilliseconds();
+      plan_ = &policy_->UpdatePlanIncrementally(cluster_, std::exchange(changed_ids_, {}));
+      milliseconds_[plan_->updated_volumes ? "incremental plan" : "full plan"].push_back(
+          GetCpuMilliseconds() - start_time);
       if (elapsed % 1min != 0s) continue;
       MeasureCall("moves", [&] { AddToChecksum(policy_->PlanMoves(cluster_, {}).size()); });
     }
@@ -106,12 +111,16 @@ class PlanBenchmark {
     volume.record = std::move(record);
   }
 
-  void AddRequests() {
-    for (auto& [id, volume] : cluster_.volumes) {
-      if (id % 100 >= read_percent_) continue;
+  void AddRequests(Duration elapsed) {
+    for (VolumeId id = 1; id <= cluster_.volumes.size(); ++id) {
+      const bool is_read = id % 100 < read_percent_;
+      const Duration interval = is_read ? kReportInterval : kQuietReportInterval;
+      if ((elapsed + (id / 100 * kStep)) % interval != 0s) continue;
+      changed_ids_.push_back(id);
+      VolumeObservation& volume = cluster_.volumes.at(id);
       VolumeCounters& counters = volume.report.counters;
-      counters.read_count += random_() % 16;
-      counters.home_read_count += random_() % 4;
+      counters.read_count += is_read ? random_() % 16 : 0;
+      counters.home_read_count += is_read ? random_() % 4 : 0;
       counters.write_count += 12;
       counters.written_bytes += 12 * (12 * kKiB);
       for (HomeDiskReport& disk : volume.report.home_disks) {
@@ -122,9 +131,15 @@ class PlanBenchmark {
   }
 
   void FollowPlan() {
-    for (auto& [id, volume] : cluster_.volumes) {
+    std::vector<VolumeId> ids = plan_->updated_volumes.value_or(std::vector<VolumeId>());
+    if (!plan_->updated_volumes) {
+      for (const auto& [id, plan] : plan_->volumes) ids.push_back(id);
+    }
+    for (const VolumeId id : ids) {
       const VolumePlan& plan = plan_->volumes.at(id);
-      volume.manager = plan.manager;
+      if (std::exchange(cluster_.volumes.at(id).manager, plan.manager) != plan.manager) {
+        changed_ids_.push_back(id);
+      }
       AddToChecksum((uint64_t{plan.manager} << 8U) + std::to_underlying(plan.power_state));
       for (const LogPair& pair : plan.log_pairs) {
         for (const DiskId disk : pair) AddToChecksum(disk);
@@ -148,6 +163,7 @@ class PlanBenchmark {
   Config config_;
   std::unique_ptr<PowerPolicy> policy_ = MakePowerPolicy(config_);
   ClusterObservation cluster_;
+  std::vector<VolumeId> changed_ids_;  // Since the last plan.
   const PowerPlan* plan_ = nullptr;
   std::mt19937_64 random_{1};  // NOLINT(bugprone-random-generator-seed,cert-msc51-cpp)
   std::map<std::string, std::vector<double>> milliseconds_;

@@ -30,17 +30,19 @@ class CheckedPolicy final : public PowerPolicy {
  public:
   CheckedPolicy(const Config& config, PlanCheckerOptions options)
       : options_(std::move(options)),
-        policy_(MakePowerPolicy(config)),
-        reference_(MakeFullScanPolicy(config)) {}
+        policy_(MakePolicyWithOptions(config, {.max_full_plan_volume_count = 0})),
+        reference_(MakePolicyWithOptions(
+            config, {.max_full_plan_volume_count = 0, .uses_summaries = false})) {}
 
   const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override {
     CheckObservation(cluster);
-    const PowerPlan& plan = policy_->UpdatePlan(cluster);
-    const std::string difference = FindDifference(plan, reference_->UpdatePlan(cluster));
-    if (!difference.empty()) {
-      options_.report_violation("plan: it differs from the full one in " + difference);
-    }
-    return plan;
+    return CheckPlan(policy_->UpdatePlan(cluster), reference_->UpdatePlan(cluster));
+  }
+  const PowerPlan& UpdatePlanIncrementally(const ClusterObservation& cluster,
+                                           std::span<const VolumeId> changed_ids) override {
+    CheckObservation(cluster);
+    return CheckPlan(policy_->UpdatePlanIncrementally(cluster, changed_ids),
+                     reference_->UpdatePlanIncrementally(cluster, changed_ids));
   }
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
     return policy_->PreviewCap(cluster, cap);
@@ -68,6 +70,14 @@ class CheckedPolicy final : public PowerPolicy {
   }
 
  private:
+  const PowerPlan& CheckPlan(const PowerPlan& plan [[clang::lifetimebound]],
+                             const PowerPlan& expected) const {
+    if (const std::string difference = FindDifference(plan, expected); !difference.empty()) {
+      options_.report_violation("plan: it differs from the full one in " + difference);
+    }
+    return plan;
+  }
+
   void CheckObservation(const ClusterObservation& copy) const {
     // The caller is one of the leaders that have taken a copy at this instant.
     std::vector<const Leader*> leaders = options_.list_leaders();

@@ -14,7 +14,8 @@ struct PlanCheckerOptions {
 };
 
 // Returns the policy of `config`, which also checks the incremental parts of planning. Its input
-// must equal the leader's state, and each plan that of MakeFullScanPolicy.
+// must equal the leader's state, and each plan that of a policy without summaries. Both plan
+// incrementally at any number of volumes.
 std::unique_ptr<PowerPolicy> MakeCheckedPolicy(const Config& config, PlanCheckerOptions options);
 
 }  // namespace spindown::fault_simulation

@@ -2,6 +2,9 @@
 
 // The input of every planning pass: the observed state, the learned state and the results of other
 // passes. It is copyable, for previews.
+//
+// A full plan updates every volume. An incremental one updates only `updated_volumes`: the others
+// keep their learned state and their power state, and a pass reads their VolumeTotals.
 
 #include <absl/functional/function_ref.h>
 
@@ -18,6 +21,7 @@
 #include "policy/parameters.h"
 #include "policy/placement/placement_prices.h"
 #include "policy/sleep/stall_budget.h"
+#include "policy/volume_totals.h"
 
 namespace spindown {
 
@@ -61,15 +65,19 @@ struct VolumeModel : ObservedVolume, LearnedVolume {
 
 struct ClusterModel {
   using NodePredicate = absl::FunctionRef<bool(const NodeModel&)>;
+  using ChangedIds = std::optional<std::span<const VolumeId>>;
 
   explicit ClusterModel(const Config& cluster_config);
 
-  // Takes the current nodes and their disks. Returns true if that can change a serving disk.
+  // Takes the current nodes and their disks. Returns true if that can change a volume's summaries.
   bool UpdateNodes(const ClusterObservation& cluster);
-  // Also takes the current set of volumes, and their layouts.
-  void UpdateMembership(const ClusterObservation& cluster);
-  // Also advances the time, takes `current_cap`, and learns from the counters.
-  void Observe(const ClusterObservation& cluster, const std::optional<PowerCap>& current_cap);
+  // Also takes the current set of volumes, and their layouts. With `changed_ids` it can skip
+  // others.
+  void UpdateMembership(const ClusterObservation& cluster, ChangedIds changed_ids = std::nullopt);
+  // Also advances the time, takes `current_cap`, selects the volumes to update, and learns from
+  // their counters. Without `changed_ids` the plan is a full one.
+  void Observe(const ClusterObservation& cluster, const std::optional<PowerCap>& current_cap,
+               ChangedIds changed_ids = std::nullopt);
 
   // Queries of the observed and the learned state.
   DiskModel& GetDisk(DiskId id) { return nodes.at(id.node).disks.at(id.index); }
@@ -134,10 +142,20 @@ struct ClusterModel {
 
   Config config;
   PolicyKind kind;
-  bool uses_summaries = true;  // See ObservedVolume and MakeFullScanPolicy.
+  bool uses_summaries = true;  // See ObservedVolume and PlanningOptions.
+  size_t max_full_plan_volume_count = 0;
 
   std::vector<NodeModel> nodes;  // Indexed by node ID. Unassigned IDs are unusable nodes.
   VolumeMap<VolumeModel> volumes;
+
+  // The scope of the current plan.
+  bool is_full_plan = true;
+  bool needs_full_plan = true;  // The next one cannot be incremental.
+  TimePoint full_plan_time;
+  // Sorted, and valid during one plan. It has each volume with irregular homes, an irregular
+  // report, a command, a recent stall or sustained writes.
+  std::vector<VolumeModel*> updated_volumes;
+  std::vector<VolumeId> updated_ids;  // Of `updated_volumes`. Valid until the next plan.
 
   // Observed.
   TimePoint time;
@@ -148,6 +166,8 @@ struct ClusterModel {
   bool needs_witness_slot = false;
   FailureDomainMap domains;
   ClusterDiskCosts disk_costs;
+  VolumeTotals<DiskId, HomeBacklog> backlogs;
+  VolumeTotals<NodeId, NodeDuties> duties;
 
   // Learned.
   bool has_observed = false;
@@ -155,6 +175,8 @@ struct ClusterModel {
   std::optional<TimePoint> cap_start_time;
   bool is_busy = false;      // Many volumes are being read steadily.
   double log_fill_rate = 0;  // Logs per second.
+  double queued_slow_read_rate = 0;
+  VolumeMap<VolumeActivity> activities;
   PlacementPrices placement_prices;
   std::vector<double> leading_run_shares;  // See UsageHistory::EstimateReadShares.
   SurgeHistory surges;

@@ -56,6 +56,7 @@ struct VolumeStates {
     std::string_view reason;
     EnergyCause cause = EnergyCause::kReads;  // While it is awake.
     bool is_commanded = false;  // `volume sleep` or `volume wake` determines the power state.
+    bool is_busy = false;       // It is awake whatever the stall budget.
     bool should_reclaim_eagerly = false;
     bool has_sustained_writes = false;
     StallDecision stall_decision = StallDecision::kNone;
@@ -79,6 +80,8 @@ struct HomeDemands {
     bool has_last_homes = false;           // It has serving homes of volumes other than archives.
     bool is_permanent = false;             // Only a cap powers it off.
     bool has_undrainable_streams = false;  // Of a volume whose recovery is blocked.
+    bool has_recent_reads = false;         // Of a sleeping volume that it serves.
+    bool has_lasting_volume = false;       // It serves one that is awake for more than a burst.
     double resident_size = 0;              // Of resident volumes, plus a weight for every volume.
   };
 
@@ -188,6 +191,8 @@ struct DiskUse {
   std::optional<EnergyCause> cause;  // Of the need for its homes or its log.
 
   void AddCause(EnergyCause added) { cause = std::min(added, cause.value_or(added)); }
+  void Merge(const DiskUse& other);
+  bool operator==(const DiskUse&) const = default;
 };
 
 struct LogAssignment {

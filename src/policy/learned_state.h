@@ -22,7 +22,17 @@ struct LearnedNode {
   bool has_unsaved_cycles = false;
 };
 
+// What each plan sums over all volumes, copied from a LearnedVolume into contiguous memory.
+struct VolumeActivity {
+  double written_byte_rate = 0;
+  double queued_slow_read_rate = 0;
+  std::optional<TimePoint> last_jump_time;
+  bool is_almost_steady = false;
+};
+
+// It describes the volume at `sample_time`, which is the last plan that has updated the volume.
 struct LearnedVolume {
+  std::optional<TimePoint> sample_time;
   Duration age{};  // Since the first observation.
   // A previous leader had put it to sleep: it has a stored history, and no disk of it spun.
   bool was_found_sleeping = false;

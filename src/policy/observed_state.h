@@ -43,7 +43,7 @@ struct ObservedDisk {
   bool is_retired = false;
   bool is_destroyed = false;  // As declared by an operator.
   bool has_homes = false;
-  uint32_t volume_count = 0;  // Of those with a footprint on it.
+  std::vector<VolumeId> volumes;  // Sorted. Those with a footprint on it.
 
   // What its homes lack.
   uint64_t pending_bytes = 0;
@@ -116,10 +116,39 @@ struct ObservedVolume {
   double backlog_fraction = 0;
   bool has_command = false;
   bool has_pending_bytes = false;
-  // It serves, all its usable homes are verified, and it waits for no node and no disk.
+  // It serves, all its usable homes are verified, it waits for no node and no disk, and it has a
+  // backlog only on disks with a footprint.
   bool has_regular_report = false;
 
   VolumeClass volume_class() const { return stored_class; }
+};
+
+// What the volumes report about the homes on one disk.
+struct HomeBacklog {
+  uint64_t pending_bytes = 0;
+  Duration pending_age{};
+  uint32_t waiting_request_count = 0;
+  bool is_urgent = false;
+
+  void Merge(const HomeBacklog& other) {
+    pending_bytes += other.pending_bytes;
+    pending_age = std::max(pending_age, other.pending_age);
+    waiting_request_count += other.waiting_request_count;
+    is_urgent |= other.is_urgent;
+  }
+  bool operator==(const HomeBacklog&) const = default;
+};
+
+// The managers and the streams on one node.
+struct NodeDuties {
+  uint32_t manager_count = 0;
+  bool has_streams = false;
+
+  void Merge(const NodeDuties& other) {
+    manager_count += other.manager_count;
+    has_streams |= other.has_streams;
+  }
+  bool operator==(const NodeDuties&) const = default;
 };
 
 // The costs of the members' disks, for decisions that concern no particular disk.
@@ -131,6 +160,7 @@ struct ClusterDiskCosts {
   // Infinite if no disk has mechanics.
   double min_transfer_bytes_per_second = 0;
   Duration max_spin_up_time{};
+  bool operator==(const ClusterDiskCosts&) const = default;
 };
 
 }  // namespace spindown

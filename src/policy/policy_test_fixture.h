@@ -43,8 +43,12 @@ class PolicyFixture : public testing::Test {
       for (const auto& [id, rate] : read_rates_) RecordReads(id, rate * (kStep / 1s));
       plan_ = policy_->UpdatePlan(cluster_);
       for (auto& [id, volume] : cluster_.volumes) volume.manager = plan_.volumes.at(id).manager;
-      for (auto& [id, node] : cluster_.nodes) FollowPlan(plan_.nodes.at(id), node);
+      FollowNodePlans();
     }
+  }
+
+  void FollowNodePlans() {
+    for (auto& [id, node] : cluster_.nodes) FollowPlan(plan_.nodes.at(id), node);
   }
 
   // Returns the number of moves.

@@ -91,15 +91,39 @@ bool IsManagerHeld(const ClusterModel& model, const VolumeModel& volume) {
          !model.IsSwappable(node) && (model.IsCore(node) || model.IsServingVolumes(node));
 }
 
+std::vector<VolumeId> ListVolumesWithNewPairs(const ClusterModel& model,
+                                              const LogAssignment& previous) {
+  const LogAssignment& current = model.decisions.logs;
+  std::vector<VolumeId> ids;
+  IndexedTable<bool> is_list_unchanged;
+  for (size_t index = 0; index < std::min(previous.pair_lists.size(), current.pair_lists.size());
+       ++index) {
+    is_list_unchanged[index] = previous.pair_lists[index] == current.pair_lists[index];
+  }
+  for (const auto& [id, index] : current.pair_list_indexes) {
+    if (previous.pair_list_indexes[id] != index || !is_list_unchanged[index] ||
+        !model.uses_summaries) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 // The four policies share every planning pass. They differ in the rules that the passes apply.
 class PlanningPolicy final : public PowerPolicy {
  public:
-  PlanningPolicy(const Config& config, bool uses_summaries) : model_(config) {
-    model_.uses_summaries = uses_summaries;
+  PlanningPolicy(const Config& config, PlanningOptions options) : model_(config) {
+    model_.uses_summaries = options.uses_summaries;
+    model_.max_full_plan_volume_count = options.max_full_plan_volume_count;
   }
 
   const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override {
     return BuildPlan(cluster, cluster.cap);
+  }
+
+  const PowerPlan& UpdatePlanIncrementally(const ClusterObservation& cluster,
+                                           std::span<const VolumeId> changed_ids) override {
+    return BuildPlan(cluster, cluster.cap, changed_ids);
   }
 
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
@@ -151,22 +175,41 @@ class PlanningPolicy final : public PowerPolicy {
   }
 
  private:
-  const PowerPlan& BuildPlan(const ClusterObservation& cluster,
-                             const std::optional<PowerCap>& cap) {
-    model_.Observe(cluster, cap);
+  const PowerPlan& BuildPlan(const ClusterObservation& cluster, const std::optional<PowerCap>& cap,
+                             ClusterModel::ChangedIds changed_ids = std::nullopt) {
+    model_.Observe(cluster, cap, changed_ids);
     UpdateCycleBudgets(model_);
     LearnUsage(model_);
     RunPasses();
+    const LogAssignment previous_logs =
+        std::exchange(model_.decisions.logs, log_planner_.PlanLogPairs(model_));
 
-    plan_.volumes.EraseIf([&](const auto& entry) { return !model_.volumes.contains(entry.first); });
-    manager_planner_.PlanManagers(model_, plan_);
+    UpdateVolumePlans(previous_logs);
     plan_.shed_reserve = model_.decisions.reserve.nodes;
     plan_.cap_obstacle = model_.decisions.cap.blocked_reason;
     plan_.is_hard_cap_reached = IsHardCapReached(model_);
     plan_.roles = {.log_groups = log_planner_.ListGroups()};
     for (const auto& [id, observed] : cluster.nodes) CopyNodePlan(model_.nodes[id]);
-    for (const auto& [id, volume] : model_.volumes) CopyVolumePlan(volume);
     return plan_;
+  }
+
+  void UpdateVolumePlans(const LogAssignment& previous_logs) {
+    if (model_.is_full_plan) {
+      plan_.volumes.EraseIf(
+          [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
+    }
+    plan_.updated_volumes.reset();
+    if (manager_planner_.PlanManagers(model_, plan_)) {
+      for (const auto& [id, volume] : model_.volumes) CopyVolumePlan(volume);
+      return;
+    }
+    std::vector<VolumeId>& ids = plan_.updated_volumes.emplace(model_.updated_ids);
+    for (const VolumeModel* volume : model_.updated_volumes) CopyVolumePlan(*volume);
+    for (const VolumeId id : ListVolumesWithNewPairs(model_, previous_logs)) {
+      plan_.volumes.at(id).log_pairs = model_.decisions.logs.GetPairs(id);
+      ids.push_back(id);
+    }
+    SortAndDeduplicate(ids);
   }
 
   void RunPasses() {
@@ -178,8 +221,8 @@ class PlanningPolicy final : public PowerPolicy {
     decisions.demands = {};
     decisions.cap = {.machine_count = decisions.cap.machine_count};
 
-    decisions.sleep = PlanVolumeStates(model_);
-    store_result(decisions.homes, PlanNodeDemands(model_));
+    decisions.sleep = volume_planner_.PlanVolumeStates(model_);
+    store_result(decisions.homes, node_planner_.PlanNodeDemands(model_));
     store_result(decisions.migration, PlanMigrationBatch(model_));
     decisions.swaps = PlanSwappableNodes(model_);
     store_result(decisions.core, PlanCoreNodes(model_));
@@ -196,8 +239,7 @@ class PlanningPolicy final : public PowerPolicy {
     const bool is_refused = exchange && std::ranges::any_of(model_.nodes, lacks_slot);
     decisions.exchange.was_read_exchange_refused = is_refused && exchange->copy_nodes.empty();
     if (is_refused) exchange.reset();
-    decisions.disks = PlanDiskUses(model_);
-    decisions.logs = log_planner_.PlanLogPairs(model_);
+    decisions.disks = disk_planner_.PlanDiskUses(model_);
   }
 
   void CopyNodePlan(const NodeModel& node) {
@@ -223,6 +265,9 @@ class PlanningPolicy final : public PowerPolicy {
   }
 
   ClusterModel model_;
+  VolumePlanner volume_planner_;
+  NodePlanner node_planner_;
+  DiskPlanner disk_planner_;
   LogPlanner log_planner_;
   ManagerPlanner manager_planner_;
   ConsolidationPlanner consolidation_planner_;
@@ -250,11 +295,11 @@ bool ApplyMove(VolumeRecord& record, const HomeMove& move) {
 }
 
 std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config) {
-  return std::make_unique<PlanningPolicy>(config, /*uses_summaries=*/true);
+  return MakePolicyWithOptions(config, {});
 }
 
-std::unique_ptr<PowerPolicy> MakeFullScanPolicy(const Config& config) {
-  return std::make_unique<PlanningPolicy>(config, /*uses_summaries=*/false);
+std::unique_ptr<PowerPolicy> MakePolicyWithOptions(const Config& config, PlanningOptions options) {
+  return std::make_unique<PlanningPolicy>(config, options);
 }
 
 }  // namespace spindown

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -60,6 +61,8 @@ struct PowerPlan {
   // A node that is off then boots only in an exchange, which some caps never allow.
   bool is_hard_cap_reached = false;
   RolesRecord roles;
+  // If set, the other entries of `volumes` equal those of the previous plan, and none was erased.
+  std::optional<std::vector<VolumeId>> updated_volumes;
 };
 
 // Replaces one disk of RunPlacement::disks. Without a source it adds a disk, and without a target
@@ -85,6 +88,13 @@ class PowerPolicy {
   // a command or a new cap. The plan covers every node and volume, and is valid until the next
   // call.
   virtual const PowerPlan& UpdatePlan(const ClusterObservation& cluster) = 0;
+  // Like UpdatePlan, but its cost can follow the changes. `cluster` must be the object of the
+  // previous plan, and `changed_ids` must have each volume that was added, modified or erased since
+  // then.
+  virtual const PowerPlan& UpdatePlanIncrementally(const ClusterObservation& cluster,
+                                                   std::span<const VolumeId> /*changed_ids*/) {
+    return UpdatePlan(cluster);
+  }
   // Returns the plan that `cap` would cause, without changing the policy's state.
   virtual PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const = 0;
 
@@ -108,10 +118,16 @@ class PowerPolicy {
   virtual void RestoreRoles(const RolesRecord& /*roles*/) {}
 };
 
-// Returns the policy named by config.policy.name.
+struct PlanningOptions {
+  // Up to this number of volumes every plan is a full one, which takes about 2 ms.
+  size_t max_full_plan_volume_count = 1024;
+  // If false, the policy must make the same plans. It then rebuilds all summaries and totals of the
+  // volumes in each plan, and no pass skips a volume's homes.
+  bool uses_summaries = true;
+};
+
+// Both return the policy named by config.policy.name.
 std::unique_ptr<PowerPolicy> MakePowerPolicy(const Config& config);
-// Returns one that must make the same plans. It keeps no summary of a volume between two of them,
-// and no pass skips a volume.
-std::unique_ptr<PowerPolicy> MakeFullScanPolicy(const Config& config);
+std::unique_ptr<PowerPolicy> MakePolicyWithOptions(const Config& config, PlanningOptions options);
 
 }  // namespace spindown

@@ -57,6 +57,8 @@ class VolumeTable {
   Value& operator[](VolumeId id) { return values_[id]; }
   bool contains(VolumeId id) const { return values_.contains(id); }
   void Reserve(size_t count) { values_.reserve(count); }
+  auto begin() const { return values_.begin(); }
+  auto end() const { return values_.end(); }
 
  private:
   VolumeMap<Value> values_;

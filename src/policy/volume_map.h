@@ -8,6 +8,11 @@
 
 namespace spindown {
 
+inline void SortAndDeduplicate(std::vector<VolumeId>& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+}
+
 // A subset of std::map<VolumeId, Value> in contiguous memory. Planning passes visit volumes in
 // ascending order, and such lookups and insertions take constant time. An insertion or an erasure
 // invalidates references, and moves the later entries. Only iteration is safe from a second thread.
@@ -25,6 +30,10 @@ class VolumeMap {
   auto end() const { return entries_.end(); }
   size_t size() const { return ids_.size(); }
   bool empty() const { return ids_.empty(); }
+  void clear() {
+    ids_.clear();
+    entries_.clear();
+  }
   void reserve(size_t count) {
     ids_.reserve(count);
     entries_.reserve(count);

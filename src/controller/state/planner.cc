@@ -26,8 +26,21 @@ struct PlanDelta {
 };
 
 PlanDelta ComputePlanDelta(const PowerPlan& previous, const PowerPlan& plan) {
-  const auto& [nodes, volumes, shed_reserve, cap_obstacle, is_hard_cap_reached, roles] = plan;
+  const auto& [nodes, volumes, shed_reserve, cap_obstacle, is_hard_cap_reached, roles,
+               updated_ids] = plan;
   PlanDelta delta{.plan = {nodes, {}, shed_reserve, cap_obstacle, is_hard_cap_reached, roles}};
+  if (updated_ids) {
+    for (const VolumeId id : *updated_ids) {
+      // Unlike find(), this is safe while the event loop searches `previous` too.
+      const auto old_entry = std::ranges::lower_bound(previous.volumes, id, {},
+                                                      &VolumeMap<VolumePlan>::value_type::first);
+      if (old_entry == previous.volumes.end() || old_entry->first != id ||
+          old_entry->second != volumes.at(id)) {
+        delta.volumes.emplace_back(id, volumes.at(id));
+      }
+    }
+    return delta;
+  }
   auto old_entry = previous.volumes.begin();
   const auto skip_entries_below = [&](uint64_t id) {
     for (; old_entry != previous.volumes.end() && old_entry->first < id; ++old_entry) {
@@ -76,7 +89,10 @@ Task<> Planner::UpdatePlan() {
   ++started_plan_count_;
   const Future<PlanDelta> computed =
       worker_.StartJob([previous = plan_](PolicyWorker::Context& context) {
-        return ComputePlanDelta(*previous, context.policy->UpdatePlan(context.observation));
+        const std::vector ids(context.unplanned_ids.begin(), context.unplanned_ids.end());
+        context.unplanned_ids.clear();
+        return ComputePlanDelta(*previous,
+                                context.policy->UpdatePlanIncrementally(context.observation, ids));
       });
   PlanDelta delta = co_await computed;
   delta.plan.volumes = std::move(plan_->volumes);

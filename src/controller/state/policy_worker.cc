@@ -48,6 +48,7 @@ Task<> PolicyWorker::UpdateObservation() {
 }
 
 void PolicyWorker::CopyVolume(VolumeId id) {
+  context_->unplanned_ids.insert(id);
   const VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume == nullptr) {
     context_->observation.volumes.erase(id);

@@ -27,6 +27,7 @@ class PolicyWorker {
     std::unique_ptr<PowerPolicy> policy;
     // One consistent state, from a time after the call of StartJob.
     ClusterObservation observation;
+    VolumeIdSet unplanned_ids;  // Those that have changed in `observation` since the last plan.
   };
 
   PolicyWorker(Clock& clock, Clock& model_clock, ClusterState& cluster, JobRunner run_job)

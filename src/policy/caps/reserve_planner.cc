@@ -20,16 +20,8 @@ Duration GetMaxBurstTime(const ClusterModel& model) {
 NodeTable<bool> FindSheddableNodes(const ClusterModel& model) {
   NodeTable<bool> can_shed;
   for (const NodeModel& node : model.nodes) {
-    can_shed[node.id] = IsDrained(model, node) && model.GetDemand(node) < NodeDemand::kCore;
-  }
-  for (const auto& [id, volume] : model.volumes) {
-    if (model.IsAwake(volume) ||
-        volume.history.idle_time() >= kParameters.reserve.recent_read_time) {
-      continue;
-    }
-    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      can_shed[disk.id.node] = false;
-    });
+    can_shed[node.id] = IsDrained(model, node) && model.GetDemand(node) < NodeDemand::kCore &&
+                        !model.decisions.homes.nodes[node.id].has_recent_reads;
   }
   return can_shed;
 }
@@ -78,15 +70,10 @@ void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, Res
   for (const NodeModel& node : model.nodes) {
     std::optional<TimePoint>& start = result.burst_starts[node.id];
     model.TrackStartTime(!can_shed[node.id], start);
-    if (!node.is_running() || !IsDrained(model, node)) start = overdue_start;
-  }
-  for (const auto& [id, volume] : model.volumes) {
-    const bool can_sleep_soon = model.GetState(volume).stall_decision != StallDecision::kNone &&
-                                volume.volume_class() != VolumeClass::kArchive;
-    if (!model.IsAwake(volume) || can_sleep_soon) continue;
-    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      result.burst_starts[disk.id.node] = overdue_start;
-    });
+    if (!node.is_running() || !IsDrained(model, node) ||
+        model.decisions.homes.nodes[node.id].has_lasting_volume) {
+      start = overdue_start;
+    }
   }
 }
 

@@ -209,9 +209,9 @@ void SelectLogHosts(const ClusterModel& model, CoreSelection& result) {
 // writes.
 void AddLogHostsForSustainedWrites(const ClusterModel& model, CoreSelection& result) {
   double byte_rate = 0;
-  for (const auto& [id, volume] : model.volumes) {
-    if (model.GetState(volume).has_sustained_writes) {
-      byte_rate += volume.written_byte_rate.per_second();
+  for (const VolumeModel* volume : model.updated_volumes) {
+    if (model.GetState(*volume).has_sustained_writes) {
+      byte_rate += volume->written_byte_rate.per_second();
     }
   }
   const double needed_disk_count = byte_rate / (kParameters.core.sustained_transfer_share *

@@ -305,11 +305,11 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
 
 LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
   LogAssignment result;
-  usable_log_size_ = EstimateUsableLogSize(model);
+  UpdateLoads(model);
   if (!std::exchange(has_planned_, true) && !groups_.empty()) InheritAssignments(model);
   if (!model.IsWithin(inheritance_time_, kRateLearningTime)) inherited_group_counts_.clear();
   ResizeGroups(model);
-  AssignVolumes(model);
+  AssignVolumes();
   const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model, result);
 
   const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
@@ -318,10 +318,10 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
   is_group_used[0] = !logs_on_homes;
   result.pair_lists = group_pairs;
   result.pair_list_indexes.Reserve(model.volumes.size());
-  for (const auto& [id, volume] : model.volumes) {
+  for (const auto& [id, volume] : loads_) {
     result.pair_list_indexes[id] = result.pair_lists.size();
     std::vector<LogPair> pairs;
-    if (logs_on_homes) pairs = BuildHomePairs(model, volume);
+    if (logs_on_homes) pairs = BuildHomePairs(model, model.volumes.at(id));
     if (!pairs.empty()) {
       result.pair_lists.push_back(std::move(pairs));
       continue;
@@ -330,8 +330,7 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
         group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
     // A volume overflows into further groups if it fills logs faster than its group replaces them,
     // or if a burst would saturate both of the group's pairs.
-    const double load =
-        std::max(GetSpaceLoad(volume), GetVolumeLoad(model, volume) / kPairsPerGroup);
+    const double load = std::max(volume.space_load, volume.load / kPairsPerGroup);
     const auto inherited = inherited_group_counts_.find(id);
     const size_t min_count = inherited == inherited_group_counts_.end() ? 1 : inherited->second;
     const size_t group_count = std::min({std::max(min_count, 1 + static_cast<size_t>(load)),
@@ -466,6 +465,20 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
   return group_pairs;
 }
 
+void LogPlanner::UpdateLoads(const ClusterModel& model) {
+  const auto update_load = [&](const VolumeModel& volume) {
+    loads_[volume.id] = {GetVolumeLoad(model, volume), GetSpaceLoad(volume)};
+  };
+  const double log_size = EstimateUsableLogSize(model);
+  if (std::exchange(usable_log_size_, log_size) != log_size || model.is_full_plan ||
+      !model.uses_summaries) {
+    loads_.clear();
+    for (const auto& [id, volume] : model.volumes) update_load(volume);
+  } else {
+    for (const VolumeModel* volume : model.updated_volumes) update_load(*volume);
+  }
+}
+
 double LogPlanner::GetSpaceLoad(const VolumeModel& volume) const {
   return GetPlannedByteRate(volume) * ToSeconds(kParameters.logs.min_fill_time) / usable_log_size_;
 }
@@ -481,7 +494,7 @@ double LogPlanner::GetVolumeLoad(const ClusterModel& model, const VolumeModel& v
 
 void LogPlanner::ResizeGroups(const ClusterModel& model) {
   double load = 0;
-  for (const auto& [id, volume] : model.volumes) load += GetVolumeLoad(model, volume);
+  for (const auto& [id, volume] : loads_) load += volume.load;
   size_t disk_count = 0;
   for (const NodeModel& node : model.nodes) {
     if (model.IsLogHost(node) && model.IsAvailable(node)) disk_count += node.disks.size();
@@ -495,19 +508,17 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
   groups_.resize(std::max<size_t>(1, count));
 }
 
-void LogPlanner::AssignVolumes(const ClusterModel& model) {
+void LogPlanner::AssignVolumes() {
   group_indexes_.EraseIf([&](const auto& entry) {
-    return !model.volumes.contains(entry.first) || entry.second >= groups_.size();
+    return !loads_.contains(entry.first) || entry.second >= groups_.size();
   });
   for (LogGroup& group : groups_) group.load = 0;
-  for (const auto& [id, index] : group_indexes_) {
-    groups_[index].load += GetVolumeLoad(model, model.volumes.at(id));
-  }
+  for (const auto& [id, index] : group_indexes_) groups_[index].load += loads_.at(id).load;
 
-  for (const auto& [id, volume] : model.volumes) {
+  for (const auto& [id, volume] : loads_) {
     const auto assigned = group_indexes_.find(id);
     if (assigned != group_indexes_.end() && groups_[assigned->second].load <= 1) continue;
-    const double load = GetVolumeLoad(model, volume);
+    const double load = volume.load;
     const auto lightest = std::ranges::min_element(groups_, {}, &LogGroup::load);
     if (assigned != group_indexes_.end()) {
       LogGroup& current = groups_[assigned->second];

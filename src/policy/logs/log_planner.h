@@ -29,12 +29,18 @@ class LogPlanner {
     std::optional<TimePoint> failure_time;  // Of the last node in a member's failure domain.
   };
 
+  struct VolumeLoad {
+    double load = 0;
+    double space_load = 0;
+  };
+
+  void UpdateLoads(const ClusterModel& model);
   // Both are shares of what one group should take.
   double GetSpaceLoad(const VolumeModel& volume) const;
   double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const;
   void InheritAssignments(const ClusterModel& model);
   void ResizeGroups(const ClusterModel& model);
-  void AssignVolumes(const ClusterModel& model);
+  void AssignVolumes();
   void RecordFailures(const ClusterModel& model);
   static bool MustKeepMembers(const ClusterModel& model, const LogGroup& group);
   // Selects the disks of each group, and returns its log pairs.
@@ -42,6 +48,7 @@ class LogPlanner {
 
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;
+  VolumeMap<VolumeLoad> loads_;  // Of every volume.
   VolumeMap<size_t> group_indexes_;
   std::set<NodeId> failed_nodes_;  // As of the previous plan.
   bool has_planned_ = false;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 namespace spindown {
@@ -29,7 +30,7 @@ constexpr double kMaxLightShare = 1.0 / 20;
 constexpr double kMinBusyShare = 0.25;
 constexpr double kMaxIgnoredReadRate = 300;
 
-using NodeLoads = std::map<NodeId, double>;
+using NodeLoads = ManagerPlanner::NodeLoads;
 
 // A handover empties the volume's cache, so a burst of a mostly idle volume is no reason for one.
 double GetLoad(const VolumeModel& volume) {
@@ -124,12 +125,45 @@ void RebalanceVolumes(const ClusterModel& model, std::span<const VolumeId> volum
   }
 }
 
+// Unless `includes_all`, returns only the updated volumes without a planned manager.
+std::vector<const VolumeModel*> ListVolumes(const ClusterModel& model, bool includes_all,
+                                            PowerPlan& plan) {
+  std::vector<const VolumeModel*> volumes;
+  if (includes_all) {
+    for (const auto& [id, volume] : model.volumes) volumes.push_back(&volume);
+    return volumes;
+  }
+  for (const VolumeModel* volume : model.updated_volumes) {
+    if (plan.volumes[volume->id].manager == 0) volumes.push_back(volume);
+  }
+  return volumes;
+}
+
 }  // namespace
 
-void ManagerPlanner::UpdateColocations(const ClusterModel& model, size_t max_count_per_node) {
+// Returns true if all managers must be planned again.
+bool ManagerPlanner::UpdateHosts(const ClusterModel& model) {
+  NodeLoads hosts = ListHosts(model);
+  bool has_changed =
+      model.is_full_plan || !std::ranges::equal(std::views::keys(hosts), std::views::keys(hosts_));
+  for (const NodeModel& node : model.nodes) {
+    const bool can_keep = model.IsAvailable(node) && !node.is_evacuating && !node.is_avoided;
+    has_changed |= std::exchange(can_keep_managers_[node.id], can_keep) && !can_keep &&
+                   (node.manager_count > 0 || colocated_loads_[node.id].has_managers);
+  }
+  if (!has_changed) return false;
+  hosts_ = std::move(hosts);
+  colocated_loads_ = {};
+  colocations_.EraseIf([&](const auto& entry) { return !model.volumes.contains(entry.first); });
+  return true;
+}
+
+void ManagerPlanner::UpdateColocations(const ClusterModel& model,
+                                       std::span<const VolumeModel* const> volumes) {
   struct Candidate {
-    const VolumeModel* volume = nullptr;
+    VolumeId id = 0;
     NodeId node = 0;
+    double load = 0;
     bool is_current_host = false;
   };
   NodeTable<bool> is_eligible;
@@ -137,64 +171,65 @@ void ManagerPlanner::UpdateColocations(const ClusterModel& model, size_t max_cou
     is_eligible[node.id] = CanHostColocatedManager(model, node);
   }
   std::vector<Candidate> candidates;
-  for (const auto& [id, volume] : model.volumes) {
-    const auto found = colocations_.find(id);
-    const bool is_colocated = found != colocations_.end();
-    const NodeId current_host = is_colocated ? found->second.node : volume.manager;
-    if (const NodeId node = FindServingHost(model, volume, current_host, is_eligible)) {
-      candidates.push_back({&volume, node, node == current_host});
+  for (const VolumeModel* volume : volumes) {
+    const NodeId colocated_host = colocations_[volume->id].node;
+    const NodeId current_host = colocated_host != 0 ? colocated_host : volume->manager;
+    if (const NodeId node = FindServingHost(model, *volume, current_host, is_eligible)) {
+      candidates.push_back({volume->id, node, GetLoad(*volume), node == current_host});
     }
   }
   std::ranges::stable_partition(candidates, &Candidate::is_current_host);
 
-  NodeTable<size_t> counts;
-  NodeTable<double> loads;
-  for (const auto& [volume, node, is_current_host] : candidates) {
-    const double load = loads[node] + GetLoad(*volume);
+  // No node gets more than its share as one of the hosts, so a small cluster uses all their caches.
+  const size_t max_count =
+      DivideRoundingUp(model.volumes.size(), std::max<size_t>(hosts_.size(), 1));
+  for (const auto& [id, node, load, is_current_host] : candidates) {
+    ColocatedLoad& total = colocated_loads_[node];
     const double max_load = (is_current_host ? kCurrentHostFactor : 1) * kMaxColocatedLoad;
-    if (counts[node] >= max_count_per_node || (counts[node] > 0 && load > max_load)) continue;
-    ++counts[node];
-    loads[node] = load;
-    colocations_[volume->id] = {node, model.time};
+    if (total.count >= max_count || (total.count > 0 && total.load + load > max_load)) continue;
+    ++total.count;
+    total.load += load;
+    colocations_[id] = {node, model.time};
   }
-  std::erase_if(colocations_, [&](const auto& entry) {
-    const auto& [node, last_time] = entry.second;
-    return !model.IsAvailable(model.nodes[node]) || !model.IsWithin(last_time, kColocationHoldTime);
-  });
 }
 
-void ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
-  NodeLoads hosts = ListHosts(model);
-  // No node gets more than its share as one of `hosts`, so a small cluster uses all their caches.
-  UpdateColocations(model,
-                    DivideRoundingUp(model.volumes.size(), std::max<size_t>(hosts.size(), 1)));
+bool ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
+  const bool visits_all = UpdateHosts(model);
+  const std::vector<const VolumeModel*> volumes = ListVolumes(model, visits_all, plan);
+  UpdateColocations(model, volumes);
+  NodeTable<double*> host_loads;
+  for (auto& [id, load] : hosts_) host_loads[id] = &load;
   std::vector<VolumeId> movable;
   std::vector<VolumeId> unassigned;
-  for (const auto& [id, volume] : model.volumes) {
-    NodeId& manager = plan.volumes[id].manager;
-    if (const auto colocation = colocations_.find(id); colocation != colocations_.end()) {
-      manager = colocation->second.node;
-      if (hosts.contains(manager)) hosts[manager] += GetLoad(volume);
-      continue;
+  for (const VolumeModel* volume : volumes) {
+    NodeId& manager = plan.volumes[volume->id].manager;
+    auto& [colocated_host, last_time] = colocations_[volume->id];
+    if (colocated_host != 0 && (!model.IsAvailable(model.nodes[colocated_host]) ||
+                                !model.IsWithin(last_time, kColocationHoldTime))) {
+      colocated_host = 0;
     }
-    movable.push_back(id);
-    if (!hosts.contains(manager)) manager = volume.observation->manager;
-    if (const auto host = hosts.find(manager); host != hosts.end()) {
-      host->second += GetLoad(volume);
+    if (colocated_host != 0) {
+      manager = colocated_host;
+      colocated_loads_[manager].has_managers = true;
     } else {
-      manager = 0;
-      unassigned.push_back(id);
+      movable.push_back(volume->id);
+      if (host_loads[manager] == nullptr) manager = volume->manager;
+      if (host_loads[manager] == nullptr) manager = 0;
     }
+    if (manager == 0) unassigned.push_back(volume->id);
+    if (double* const load = host_loads[manager]) *load += GetLoad(*volume);
   }
-  if (hosts.empty()) return;
+  if (hosts_.empty()) return visits_all;
   for (const VolumeId id : unassigned) {
-    const auto host = FindLightestHost(hosts);
+    const auto host = FindLightestHost(hosts_);
     host->second += GetLoad(model.volumes.at(id));
     plan.volumes[id].manager = host->first;
   }
-  if (model.IsWithin(last_rebalance_time_, kRebalanceInterval)) return;
-  last_rebalance_time_ = model.time;
-  RebalanceVolumes(model, movable, hosts, plan);
+  if (visits_all && !model.IsWithin(last_rebalance_time_, kRebalanceInterval)) {
+    last_rebalance_time_ = model.time;
+    RebalanceVolumes(model, movable, hosts_, plan);
+  }
+  return visits_all;
 }
 
 }  // namespace spindown

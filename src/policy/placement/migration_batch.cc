@@ -35,9 +35,9 @@ MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
   MigrationBatch result = {.last_move_times = model.decisions.migration.last_move_times};
   auto& times = result.last_move_times;
   if (std::ranges::none_of(times, [](const auto& time) { return time.has_value(); })) return result;
-  for (const auto& [id, volume] : model.volumes) {
-    if (volume.has_regular_homes) continue;
-    for (const HomeGroup& group : volume.layout.groups) {
+  for (const VolumeModel* volume : model.updated_volumes) {
+    if (volume->has_regular_homes) continue;
+    for (const HomeGroup& group : volume->layout.groups) {
       if (group.copy_targets.empty()) continue;
       for (const DiskId disk : group.readable_disks) {
         if (times[disk.node]) times[disk.node] = model.time;

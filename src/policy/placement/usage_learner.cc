@@ -133,7 +133,7 @@ void SampleRuns(const PolicyConfig& policy, Duration elapsed, VolumeModel& volum
 void LearnUsage(ClusterModel& model) {
   PlacementPrices& prices = model.placement_prices;
   prices.unsampled_time += model.elapsed;
-  if (prices.unsampled_time < kParameters.usage.sample_interval) return;
+  if (prices.unsampled_time < kParameters.usage.sample_interval || !model.is_full_plan) return;
   const Duration elapsed = std::exchange(prices.unsampled_time, {});
   const size_t period = GetPeriod(model);
   prices.age += elapsed;

@@ -1,11 +1,17 @@
 #include "policy/sleep/disk_planner.h"
 
+#include <boost/pfr/core.hpp>
+
 #include <algorithm>
+#include <ranges>
 
 #include "policy/sleep/slot_planner.h"
 
 namespace spindown {
 namespace {
+
+using HomeTerms = VolumeTotals<DiskId, DiskUse>::Terms;
+using LogTerms = VolumeTotals<DiskId, DiskPlanner::LogNeeds>::Terms;
 
 // Under `idle-timeout` only I/O keeps the disks of most volumes spinning.
 bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
@@ -37,7 +43,7 @@ void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, DiskI
 }
 
 void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
-               DiskTable<DiskUse>& uses) {
+               HomeTerms& uses) {
   for (const DiskId id : group.copy_targets) uses[id].is_copying = true;
   const VolumeStates::Volume& state = model.GetState(volume);
   bool has_home = false;
@@ -75,13 +81,13 @@ bool UsesOnlyServingDisks(const ClusterModel& model, const VolumeModel& volume) 
     return model.IsPlannedOn(node) && !node.is_avoided &&
            (!state.is_awake() || IsSpinning(model.GetDisk(disk.id).report.state));
   };
-  return volume.has_regular_homes && state.power_state != VolumePowerState::kActive &&
-         !state.should_reclaim_eagerly && !state.is_commanded &&
-         volume.volume_class() != VolumeClass::kLatency &&
+  return model.uses_summaries && volume.has_regular_homes &&
+         state.power_state != VolumePowerState::kActive && !state.should_reclaim_eagerly &&
+         !state.is_commanded && volume.volume_class() != VolumeClass::kLatency &&
          std::ranges::all_of(volume.serving_disks, can_serve);
 }
 
-void MarkHomes(const ClusterModel& model, const VolumeModel& volume, DiskTable<DiskUse>& uses) {
+void MarkHomes(const ClusterModel& model, const VolumeModel& volume, HomeTerms& uses) {
   const VolumeStates::Volume& state = model.GetState(volume);
   if (UsesOnlyServingDisks(model, volume)) {
     for (const ServingDisk& disk : volume.serving_disks) {
@@ -97,12 +103,8 @@ void MarkHomes(const ClusterModel& model, const VolumeModel& volume, DiskTable<D
 }
 
 // Reads of data that the serving homes still lack go to the logs, which must then spin too.
-void MarkUnreclaimedLogs(const ClusterModel& model, const VolumeModel& volume,
-                         DiskTable<DiskUse>& uses) {
-  const auto is_marked = [&](DiskId id) {
-    return uses[id].is_needed_for_log_reads && uses[id].cause <= EnergyCause::kLogs;
-  };
-  if (std::ranges::all_of(volume.stream_disks, is_marked)) return;
+void MarkUnreclaimedLogs(const VolumeModel& volume, const DiskTable<DiskUse>& uses,
+                         LogTerms& logs) {
   std::optional<Duration> pending_age;
   for (const HomeDiskReport& report : volume.observation->report.home_disks) {
     if (report.pending_bytes > 0 && uses[report.disk].is_needed_for_homes) {
@@ -110,34 +112,25 @@ void MarkUnreclaimedLogs(const ClusterModel& model, const VolumeModel& volume,
     }
   }
   if (!pending_age) return;
-  for (const DiskId id : volume.stream_disks) {
-    if (model.IsWithin(model.decisions.logs.disks[id].last_member_time,
-                       *pending_age + kParameters.disks.log_switch_time)) {
-      uses[id].is_needed_for_log_reads = true;
-      uses[id].AddCause(EnergyCause::kLogs);
-    }
-  }
+  for (const DiskId id : volume.stream_disks) logs[id].pending_age = pending_age;
+}
+
+bool IsRunningCatchUp(const ClusterModel& model, DiskId id) {
+  return model.decisions.reclaim.disks[id].catch_up_start && model.nodes[id.node].is_running();
 }
 
 // A batch of a reclaim pass can read many logs. While it waits for one to spin up, the others would
 // reach their idle timeout, so that every batch would wait for a spin-up.
 void MarkCatchUpSourceLogs(const ClusterModel& model, const VolumeObservation& volume,
-                           DiskTable<DiskUse>& uses) {
+                           LogTerms& logs) {
   if (std::ranges::none_of(volume.report.home_disks, [&](const HomeDiskReport& report) {
-        return report.pending_bytes > 0 &&
-               model.decisions.reclaim.disks[report.disk].catch_up_start &&
-               model.nodes[report.disk.node].is_running();
+        return report.pending_bytes > 0 && IsRunningCatchUp(model, report.disk);
       })) {
     return;
   }
   for (const StreamRecord& stream : volume.state.streams) {
     if (!stream.end_index) continue;
-    for (const StreamMember& member : stream.members) {
-      const DiskModel& disk = model.GetDisk(member.disk);
-      if (!disk.is_spinning_or_starting()) continue;
-      uses[member.disk].is_needed_for_log_reads = true;
-      uses[member.disk].AddCause(EnergyCause::kReclaim);
-    }
+    for (const StreamMember& member : stream.members) logs[member.disk].is_catch_up_source = true;
   }
 }
 
@@ -175,21 +168,68 @@ bool DelaysShed(const ClusterModel& model, const DiskModel& disk) {
 
 }  // namespace
 
-DiskTable<DiskUse> PlanDiskUses(const ClusterModel& model) {
-  DiskTable<DiskUse> uses;
+void DiskUse::Merge(const DiskUse& other) {
+  [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    using boost::pfr::get;
+    ((get<kIndexes>(*this) |= get<kIndexes>(other)), ...);
+  }(std::make_index_sequence<boost::pfr::tuple_size_v<DiskUse> - 1>());
+  if (other.cause) AddCause(*other.cause);
+}
+
+// A change of DiskModel::is_usable or NodeModel::is_avoided causes a full plan.
+void DiskPlanner::MarkHomeDisks(const ClusterModel& model, DiskTable<DiskUse>& uses) {
+  const std::vector<VolumeId> affected_ids =
+      home_inputs_.FindAffectedVolumes(model, [&](const NodeModel& node, const DiskModel& disk) {
+        return std::array{
+            model.IsPlannedOn(node), IsSpinning(disk.report.state),
+            model.decisions.sleep.disks[disk.id].stall_decision == StallDecision::kOverBudget};
+      });
+  home_uses_.Update(model, affected_ids, [&](const VolumeModel& volume, HomeTerms& terms) {
+    MarkHomes(model, volume, terms);
+  });
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : std::views::reverse(node.disks)) {
+      DiskUse& use = uses[disk.id] = home_uses_[disk.id];
+      use.is_needed_for_homes |= model.decisions.reclaim.disks[disk.id].is_urgent;
+    }
+  }
+}
+
+void DiskPlanner::MarkLogDisks(const ClusterModel& model, DiskTable<DiskUse>& uses) {
+  const std::vector<VolumeId> affected_ids =
+      log_inputs_.FindAffectedVolumes(model, [&](const NodeModel& /*node*/, const DiskModel& disk) {
+        return std::array{uses[disk.id].is_needed_for_homes, IsRunningCatchUp(model, disk.id)};
+      });
+  log_needs_.Update(model, affected_ids, [&](const VolumeModel& volume, LogTerms& logs) {
+    if (!volume.has_pending_bytes) return;
+    if (model.IsAwake(volume) || IsOverStallBudget(model, volume)) {
+      MarkUnreclaimedLogs(volume, uses, logs);
+    }
+    if (volume.has_sealed_stream) MarkCatchUpSourceLogs(model, *volume.observation, logs);
+  });
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
-      uses[disk.id].is_needed_for_homes = model.decisions.reclaim.disks[disk.id].is_urgent;
+      const LogNeeds& needs = log_needs_[disk.id];
+      const auto add_cause = [&](EnergyCause cause) {
+        uses[disk.id].is_needed_for_log_reads = true;
+        uses[disk.id].AddCause(cause);
+      };
+      if (needs.pending_age &&
+          model.IsWithin(model.decisions.logs.disks[disk.id].last_member_time,
+                         *needs.pending_age + kParameters.disks.log_switch_time)) {
+        add_cause(EnergyCause::kLogs);
+      }
+      if (needs.is_catch_up_source && disk.is_spinning_or_starting()) {
+        add_cause(EnergyCause::kReclaim);
+      }
     }
   }
-  for (const auto& [id, volume] : model.volumes) MarkHomes(model, volume, uses);
-  for (const auto& [id, volume] : model.volumes) {
-    if (!volume.has_pending_bytes) continue;
-    if (model.IsAwake(volume) || IsOverStallBudget(model, volume)) {
-      MarkUnreclaimedLogs(model, volume, uses);
-    }
-    if (volume.has_sealed_stream) MarkCatchUpSourceLogs(model, *volume.observation, uses);
-  }
+}
+
+DiskTable<DiskUse> DiskPlanner::PlanDiskUses(const ClusterModel& model) {
+  DiskTable<DiskUse> uses;
+  MarkHomeDisks(model, uses);
+  MarkLogDisks(model, uses);
   // A home that wakes catches up at once.
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {

@@ -5,6 +5,8 @@
 namespace spindown {
 namespace {
 
+using Needs = VolumeTotals<NodeId, NodePlanner::HomeNeeds>::Terms;
+
 bool IsRecoveryBlocked(const VolumeReport& report) {
   return report.phase == ManagerPhase::kRecovering && !report.blocked_reason.empty();
 }
@@ -32,14 +34,19 @@ void DemandUnverifiedHomes(const ClusterModel& model, const VolumeModel& volume,
 }
 
 void DemandServer(const ClusterModel& model, const VolumeModel& volume, const ServingDisk& disk,
-                  HomeDemands& result) {
-  const NodeId id = disk.id.node;
-  if (model.IsAwake(volume)) result.demands.Raise(id, NodeDemand::kServing);
-  HomeDemands::Node& node = result.nodes[id];
+                  Needs& needs) {
+  const VolumeStates::Volume& state = model.GetState(volume);
+  const bool is_archive = volume.volume_class() == VolumeClass::kArchive;
+  NodePlanner::HomeNeeds& node = needs[disk.id.node];
+  if (state.is_awake()) {
+    node.Raise(NodeDemand::kServing);
+    node.has_lasting_volume = state.stall_decision == StallDecision::kNone || is_archive;
+  } else {
+    node.has_recent_reads = volume.history.idle_time() < kParameters.reserve.recent_read_time;
+  }
   if (volume.is_resident()) node.resident_size += disk.share * static_cast<double>(volume.size);
-  if (volume.volume_class() == VolumeClass::kArchive) return;
-  result.demands.Raise(id, NodeDemand::kLastHome);
-  node.is_permanent = true;
+  if (is_archive) return;
+  node.Raise(NodeDemand::kLastHome);
   node.has_last_homes = true;
   node.resident_size +=
       disk.read_share * kParameters.placement.core_volume_weight * model.disk_costs.mean_capacity;
@@ -55,28 +62,26 @@ bool MayNeedOtherHomes(const ClusterModel& model, const VolumeModel& volume) {
   const auto is_running = [&](const ServingDisk& disk) {
     return model.nodes[disk.id.node].is_running();
   };
-  return !volume.has_regular_homes || NeedsEveryHome(model, volume) ||
+  return !model.uses_summaries || !volume.has_regular_homes || NeedsEveryHome(model, volume) ||
          (model.IsAwake(volume) && !std::ranges::all_of(volume.serving_disks, is_running));
 }
 
 void DemandOtherHomes(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
-                      HomeDemands& result) {
-  for (const DiskId disk : group.copy_targets) {
-    result.demands.Raise(disk.node, NodeDemand::kRepair);
-  }
+                      Needs& needs) {
+  for (const DiskId disk : group.copy_targets) needs[disk.node].Raise(NodeDemand::kRepair);
   const std::optional<DiskId> serving_disk = model.FindServingDisk(group);
   if (!serving_disk) return;
   const NodeModel& server = model.nodes[serving_disk->node];
-  if (!group.copy_targets.empty()) result.demands.Raise(server.id, NodeDemand::kRepair);
+  if (!group.copy_targets.empty()) needs[server.id].Raise(NodeDemand::kRepair);
   for (const DiskId disk : group.readable_disks) {
     const NodeModel& node = model.nodes[disk.node];
-    if (NeedsEveryHome(model, volume)) result.demands.Raise(node.id, NodeDemand::kSecondHome);
+    if (NeedsEveryHome(model, volume)) needs[node.id].Raise(NodeDemand::kSecondHome);
     // Another home stays powered until the serving node has booted. A draining one does too,
     // and a cap must count it, or it would wait for a boot that waits for its power-off.
     const bool is_powered =
         node.is_running() || (model.cap && node.power_state == NodePowerState::kDraining);
     if (model.IsAwake(volume) && is_powered && !server.is_running()) {
-      result.demands.Raise(node.id, NodeDemand::kServing);
+      needs[node.id].Raise(NodeDemand::kServing);
     }
   }
 }
@@ -125,7 +130,16 @@ void DemandUndrainableLoggers(const ClusterModel& model, const VolumeObservation
 
 }  // namespace
 
-HomeDemands PlanNodeDemands(const ClusterModel& model) {
+HomeDemands NodePlanner::PlanNodeDemands(const ClusterModel& model) {
+  const std::vector<VolumeId> affected_ids = running_nodes_.FindAffectedVolumes(
+      model, [](const NodeModel& node, const DiskModel& /*disk*/) { return node.is_running(); });
+  needs_.Update(model, affected_ids, [&](const VolumeModel& volume, Needs& needs) {
+    for (const ServingDisk& disk : volume.serving_disks) DemandServer(model, volume, disk, needs);
+    if (!MayNeedOtherHomes(model, volume)) return;
+    for (const HomeGroup& group : volume.layout.groups) {
+      DemandOtherHomes(model, volume, group, needs);
+    }
+  });
   HomeDemands result;
   const bool powers_off =
       model.kind == PolicyKind::kAdaptive && model.config.policy.can_power_off_servers;
@@ -138,18 +152,20 @@ HomeDemands PlanNodeDemands(const ClusterModel& model) {
         node.is_shutdown_blocked || (model.has_broken_links && node.manager_count > 0)) {
       result.demands.Raise(node.id, NodeDemand::kReserve);
     }
+    const HomeNeeds& needs = needs_[node.id];
+    HomeDemands::Node& homes = result.nodes[node.id];
+    result.demands.Raise(node.id, needs.demand);
+    homes.is_permanent |= needs.has_last_homes;
+    homes.has_last_homes = needs.has_last_homes;
+    homes.has_recent_reads = needs.has_recent_reads;
+    homes.has_lasting_volume = needs.has_lasting_volume;
+    homes.resident_size = needs.resident_size;
   }
-  for (const auto& [id, volume] : model.volumes) {
-    for (const ServingDisk& disk : volume.serving_disks) DemandServer(model, volume, disk, result);
-    if (MayNeedOtherHomes(model, volume)) {
-      for (const HomeGroup& group : volume.layout.groups) {
-        DemandOtherHomes(model, volume, group, result);
-      }
-    }
-    if (volume.has_regular_report) continue;
-    DemandUnverifiedHomes(model, volume, result);
-    DemandWaitedNodes(volume.observation->report, result);
-    if (model.cap) DemandUndrainableLoggers(model, *volume.observation, result);
+  for (const VolumeModel* volume : model.updated_volumes) {
+    if (volume->has_regular_report && model.uses_summaries) continue;
+    DemandUnverifiedHomes(model, *volume, result);
+    DemandWaitedNodes(volume->observation->report, result);
+    if (model.cap) DemandUndrainableLoggers(model, *volume->observation, result);
   }
   return result;
 }

@@ -1,6 +1,7 @@
 #include "policy/sleep/volume_planner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "policy/sleep/sleep_planner.h"
 
@@ -174,15 +175,15 @@ double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& vol
 
 // The queue model detects overload before reads are slow. The feedback covers what it cannot see,
 // such as skew within a volume.
-bool IsOverloaded(const ClusterModel& model, const VolumeStates& states, const VolumeModel& volume,
-                  double total_slow_rate) {
+bool IsOverloaded(const ClusterModel& model, const VolumeStates& states,
+                  const VolumeModel& volume) {
   const double read_rate = GetExpectedHomeReadRate(model, volume);
   const double significant_rate =
       kParameters.volumes.significant_share * model.disk_costs.min_read_rate;
   if (read_rate <= significant_rate) return false;
   const double allowed_slow_rate = model.stall_budget.GetAllowedSlowRate();
   bool is_overloaded =
-      total_slow_rate > kParameters.volumes.max_queueing_share * allowed_slow_rate &&
+      model.queued_slow_read_rate > kParameters.volumes.max_queueing_share * allowed_slow_rate &&
       volume.queued_slow_read_rate.per_second() >
           std::min(kParameters.volumes.significant_share * allowed_slow_rate,
                    kParameters.volumes.significant_slow_reads_per_second);
@@ -197,19 +198,10 @@ bool IsOverloaded(const ClusterModel& model, const VolumeStates& states, const V
 }
 
 void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {
-  double total_slow_rate = 0;
-  for (const auto& [id, volume] : model.volumes) {
-    total_slow_rate += volume.queued_slow_read_rate.per_second();
-    const double read_rate = GetExpectedHomeReadRate(model, volume);
-    VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
-      states.disks[disk.id].read_rate += read_rate * share;
-    });
-  }
   if (model.kind != PolicyKind::kAdaptive) return;
-
-  for (const auto& [id, volume] : model.volumes) {
-    VolumeStates::Volume& state = states.volumes[id];
-    if (IsOverloaded(model, states, volume, total_slow_rate)) state.last_overload_time = model.time;
+  for (const VolumeModel* volume : model.updated_volumes) {
+    VolumeStates::Volume& state = states.volumes[volume->id];
+    if (IsOverloaded(model, states, *volume)) state.last_overload_time = model.time;
     const Duration hold_time = model.stall_budget.has_recent_queueing_violation()
                                    ? kParameters.volumes.hold_time_after_violation
                                    : kParameters.volumes.overload_hold_time;
@@ -220,30 +212,71 @@ void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {
   }
 }
 
+// Only a full plan spends the stall budget. Until then, what has become idle keeps spinning.
+void KeepStallDecisions(const ClusterModel& model, std::span<const VolumeModel* const> idle_volumes,
+                        VolumeStates& states) {
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : node.disks) {
+      const VolumeStates::Disk& previous = model.decisions.sleep.disks[disk.id];
+      VolumeStates::Disk& state = states.disks[disk.id];
+      if (state.has_busy_volume) continue;
+      state.stall_decision =
+          previous.has_busy_volume ? StallDecision::kOverBudget : previous.stall_decision;
+      state.needs_slot_power = previous.needs_slot_power;
+    }
+  }
+  for (const VolumeModel* volume : idle_volumes) {
+    StallDecision& decision = states.volumes[volume->id].stall_decision;
+    if (decision == StallDecision::kNone) decision = StallDecision::kOverBudget;
+  }
+}
+
 }  // namespace
 
-VolumeStates PlanVolumeStates(const ClusterModel& model) {
+void VolumePlanner::UpdateDiskLoads(const ClusterModel& model, VolumeStates& states) {
+  loads_.Update(model, {}, [&](const VolumeModel& volume, auto& loads) {
+    const double read_rate = GetExpectedHomeReadRate(model, volume);
+    const bool is_busy = states.volumes[volume.id].is_busy;
+    if (!is_busy && read_rate == 0) return;
+    for (const ServingDisk& disk : volume.serving_disks) {
+      loads[disk.id] = {is_busy, read_rate * disk.read_share};
+    }
+  });
+  for (const NodeModel& node : model.nodes) {
+    for (const DiskModel& disk : std::views::reverse(node.disks)) {
+      const DiskLoad& load = loads_[disk.id];
+      states.disks[disk.id] = {.has_busy_volume = load.has_busy_volume,
+                               .read_rate = load.read_rate};
+    }
+  }
+}
+
+VolumeStates VolumePlanner::PlanVolumeStates(const ClusterModel& model) {
   VolumeStates states;
+  if (!model.is_full_plan) states.volumes = model.decisions.sleep.volumes;
   states.volumes.Reserve(model.volumes.size());
   std::vector<const VolumeModel*> idle_volumes;
-  for (const auto& [id, volume] : model.volumes) {
-    VolumeStates::Volume& state = states.volumes[id] = GetPreviousState(model, volume);
+  for (const VolumeModel* updated : model.updated_volumes) {
+    const VolumeModel& volume = *updated;
+    VolumeStates::Volume& state = states.volumes[volume.id] = GetPreviousState(model, volume);
     std::optional<Decision> decision = DecideByCommand(model, volume);
     state.is_commanded = decision.has_value();
     state.has_sustained_writes = HasSustainedWrites(model, volume);
     if (!decision) decision = DecideByPolicy(model, volume);
+    state.is_busy = decision && decision->state != kSleeping;
     if (!decision) {
       idle_volumes.push_back(&volume);
       continue;
     }
     ApplyDecision(*decision, state);
     state.stall_decision = StallDecision::kNone;
-    if (!state.is_awake()) continue;
-    VisitServingDisks(model, volume, [&](const DiskModel& disk, double /*share*/) {
-      states.disks[disk.id].has_busy_volume = true;
-    });
   }
-  SpendStallBudget(model, idle_volumes, states);
+  UpdateDiskLoads(model, states);
+  if (model.is_full_plan) {
+    SpendStallBudget(model, idle_volumes, states);
+  } else {
+    KeepStallDecisions(model, idle_volumes, states);
+  }
   for (const VolumeModel* volume : idle_volumes) {
     ApplyDecision(DecideIdle(model, states, *volume), states.volumes[volume->id]);
   }
