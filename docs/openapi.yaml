@@ -973,7 +973,7 @@ components:
 
   schemas:
     Empty: {type: object, maxProperties: 0}
-    VolumeClass: {enum: [standard, latency, archive]}
+    VolumeClass: {enum: [standard, latency, archive, spinning]}
     VolumeState: {enum: [active, reduced, sleeping, waking, recovering]}
     NodePowerState: {enum: ["on", draining, "off", booting, failed]}
     DiskState: {enum: [active, idle, spinning_up, spinning_down, standby, "off", failed]}

@@ -63,7 +63,7 @@ struct StreamProgress {
 
 // The enumerations below are part of the wire and metadata formats: append values at the end.
 
-enum class VolumeClass : uint8_t { kStandard, kLatency, kArchive };
+enum class VolumeClass : uint8_t { kStandard, kLatency, kArchive, kSpinning };
 
 enum class NodePowerState : uint8_t { kOn, kDraining, kOff, kBooting, kFailed };
 

@@ -39,7 +39,7 @@ Result<size_t> ParseChoice(std::string_view text, std::span<const std::string_vi
 
 // An enumeration gets names from an overload of GetEnumNames in its namespace, in value order.
 constexpr auto GetEnumNames(VolumeClass /*tag*/) {
-  return std::to_array<std::string_view>({"standard", "latency", "archive"});
+  return std::to_array<std::string_view>({"standard", "latency", "archive", "spinning"});
 }
 
 constexpr auto GetEnumNames(NodePowerState /*tag*/) {

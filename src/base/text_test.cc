@@ -45,7 +45,7 @@ TEST(TextTest, NodeNameRequiresPrefixAndPositiveId) {
 TEST(TextTest, UnknownEnumNameListsChoices) {
   EXPECT_EQ(ParseEnum<DiskState>("spinning_up").value(), DiskState::kSpinningUp);
   EXPECT_EQ(ParseEnum<VolumeClass>("fast").error().message,
-            "'fast' is not one of standard, latency, archive");
+            "'fast' is not one of standard, latency, archive, spinning");
 }
 
 }  // namespace

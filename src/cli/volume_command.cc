@@ -187,9 +187,11 @@ void AddSizeOption(ClientCommand<VolumeOptions> added) {
 Option AddClassOption(ClientCommand<VolumeOptions> added, const std::string& name) {
   constexpr auto kClassNames = GetEnumNames(VolumeClass{});
   return added.command
-      .AddOption(name, added.options.volume_class,
-                 "A standard volume may spin down, a latency volume never sleeps, and the servers "
-                 "of an archive may power off.")
+      .AddOption(
+          name, added.options.volume_class,
+          "A standard volume may spin down. A spinning volume keeps one copy spinning, and a "
+          "latency volume also keeps its other copies powered. The servers of an archive may "
+          "power off.")
       .RequireChoice({kClassNames.begin(), kClassNames.end()});
 }
 

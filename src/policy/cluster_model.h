@@ -58,9 +58,7 @@ struct NodeModel : ObservedNode, LearnedNode {
 
 struct VolumeModel : ObservedVolume, LearnedVolume {
   // It is expected to stay awake around the clock.
-  bool is_resident() const {
-    return history.schedule().is_continuous() || volume_class() == VolumeClass::kLatency;
-  }
+  bool is_resident() const { return history.schedule().is_continuous() || has_spinning_class(); }
 };
 
 struct ClusterModel {

@@ -60,6 +60,7 @@ struct VolumeStates {
     bool should_reclaim_eagerly = false;
     bool has_sustained_writes = false;
     StallDecision stall_decision = StallDecision::kNone;
+    bool exceeds_own_allowance = false;  // While it is idle; see VolumeAllowance.
     std::optional<TimePoint> last_overload_time;
 
     bool is_awake() const { return power_state != VolumePowerState::kSleeping; }

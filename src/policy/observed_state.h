@@ -121,6 +121,10 @@ struct ObservedVolume {
   bool has_regular_report = false;
 
   VolumeClass volume_class() const { return stored_class; }
+  // Its class keeps one home of each run spinning.
+  bool has_spinning_class() const {
+    return stored_class == VolumeClass::kLatency || stored_class == VolumeClass::kSpinning;
+  }
 };
 
 // What the volumes report about the homes on one disk.

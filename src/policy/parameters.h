@@ -110,6 +110,10 @@ struct PolicyParameters {
     // Without credit, the next violation misses the target, so each missing unit divides it by
     // more.
     double violation_rate_backoff = 12;
+    // After this many windows without a violation, the probability is at least this, whatever the
+    // credit. It is far below `credit_per_window`, so a debt is still repaid.
+    uint32_t recovery_window_count = 24;
+    double recovered_violation_rate = 0.001;
     double min_violation_credit = -1;
     double max_violation_credit = 3.99;
     // Keeping a server powered, and its share of the shed reserve, costs this many spinning disks.
@@ -119,6 +123,16 @@ struct PolicyParameters {
     // A sleeping candidate is ranked as if it saved this multiple of its watts.
     double rank_hysteresis = 2;
   } stalls;
+
+  struct Allowance {
+    // Up to this rate, a volume has too few reads for a percentile of its own.
+    double max_rare_reads_per_week = 500;
+    // The share of a volume's allowed slow reads up to which it may sleep. The rest covers
+    // queueing.
+    double spent_share = 0.8;
+    // It must afford a wake of this multiple of the expected size.
+    double wake_size_factor = 3;
+  } allowance;
 
   struct Cycles {
     // The share of a day's start/stop budget that a disk starts with. It repays that on its first

@@ -91,6 +91,17 @@ TEST_F(PowerPolicyTest, ClassDeterminesWhichServersStayPowered) {
   EXPECT_FALSE(IsPowered(GetHome(archive, 1).node));
 }
 
+TEST_F(PowerPolicyTest, SpinningClassKeepsFirstHomeSpinningAndSecondHomeOff) {
+  config_.policy.shed_reserve_percent = 0;
+  StartCluster(12, 1);
+  CreateVolume(2 * kTiB);
+  const VolumeId volume = CreateVolume(500 * kGiB, VolumeClass::kSpinning);
+  RunFor(2h);
+  EXPECT_EQ(GetState(volume), kReduced);
+  for (const DiskId disk : ListDisks(volume, 0)) EXPECT_TRUE(IsSpinning(GetDisk(disk).state));
+  for (const DiskId disk : ListDisks(volume, 1)) EXPECT_FALSE(IsPowered(disk.node));
+}
+
 TEST_F(PowerPolicyTest, OverloadActivatesSecondHomeAtOnceAndReleasesItLazily) {
   StartCluster(10, 4);
   const VolumeId volume = CreateVolume(256 * kMiB);
@@ -299,6 +310,7 @@ TEST_F(PowerPolicyTest, DailyJobIsAnticipatedAfterControllerFailover) {
 }
 
 TEST_F(PowerPolicyTest, PeriodicReaderStaysWithinStartStopBudget) {
+  config_.policy.targets_each_volume = false;
   StartCluster(6, 2);
   read_rates_[CreateVolume(kHomeCapacity)] = 1000;
   CreateVolume(kHomeCapacity);

@@ -17,6 +17,7 @@ struct PolicyConfig {
   uint32_t shed_reserve_percent = 30;
   double shed_reserve_start_hour = 0;
   double shed_reserve_end_hour = 24;
+  bool targets_each_volume = true;
   bool can_sleep_volumes = true;
   bool can_power_off_servers = true;
   bool uses_forecast = true;
@@ -50,6 +51,8 @@ struct PolicyConfig {
                         "Hour of the day, in UTC, from which the shed reserve is held.");
     visitor.VisitNumber("policy.shed_reserve_end_hour", shed_reserve_end_hour, {0, 24},
                         "Hour of the day, in UTC, until which the shed reserve is held.");
+    visitor.VisitFlag("policy.target_each_volume", targets_each_volume,
+                      "Applies the read latency target to each volume, not only to the cluster.");
     visitor.VisitFlag("policy.sleep_volumes", can_sleep_volumes,
                       "Lets the adaptive policy spin down the last home of an idle volume.");
     visitor.VisitFlag("policy.power_off_servers", can_power_off_servers,

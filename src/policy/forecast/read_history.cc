@@ -46,7 +46,8 @@ void ReadHistory::Observe(const Sample& sample, const SampleInterval& interval) 
 }
 
 std::string ReadHistory::Save() const {
-  return kSavedFormatVersion + EncodeProtobuf(Saved{learned_, schedule_.levels(), usage_.Save()});
+  return kSavedFormatVersion +
+         EncodeProtobuf(Saved{learned_, schedule_.levels(), usage_.Save(), allowance_});
 }
 
 void ReadHistory::Restore(const std::string& saved) {
@@ -67,6 +68,7 @@ void ReadHistory::Restore(const std::string& saved) {
   }
   is_restored_ = true;
   learned_ = decoded.learned;
+  allowance_ = decoded.allowance;
   schedule_.RestoreLevels(decoded.levels);
   usage_.Restore(decoded.usage);
 }
@@ -92,6 +94,8 @@ void ReadHistory::UpdateAverages(const Sample& sample, const SampleInterval& int
     statistics->wake_count *= decay;
     statistics->early_read_count *= decay;
   }
+  allowance_.Decay(decay, ToSeconds(sample.elapsed));
+  allowance_.AddReads(sample.read_count, sample.slow_read_count, sample.stalled_read_count);
   burst_sizes_.sum *= decay;
   burst_sizes_.square_sum *= decay;
   read_rate_.AddSample(sample.read_count, interval);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "policy/forecast/rate_estimator.h"
+#include "policy/forecast/volume_allowance.h"
 #include "policy/forecast/weekly_schedule.h"
 #include "policy/placement/usage_history.h"
 
@@ -42,6 +43,7 @@ class ReadHistory {
     uint64_t stalled_read_count = 0;  // Includes reads of a log in standby.
     Duration spin_up_time{};
     bool is_cluster_busy = false;
+    uint64_t slow_read_count = 0;  // Includes the stalled ones.
   };
 
   void Observe(const Sample& sample) { Observe(sample, SampleInterval(sample.elapsed)); }
@@ -59,6 +61,7 @@ class ReadHistory {
   const WeeklySchedule& schedule() const { return schedule_; }
   UsageHistory& usage() { return usage_; }
   const UsageHistory& usage() const { return usage_; }
+  const VolumeAllowance& allowance() const { return allowance_; }
   const WakeStatistics& bursts() const { return learned_.bursts; }
   const BurstSizeMoments& burst_sizes() const { return burst_sizes_; }
   // The abrupt starts that the schedule did not forecast, at times when the cluster was as busy as
@@ -90,6 +93,7 @@ class ReadHistory {
     Learned learned;
     WeeklySchedule::Levels levels{};
     UsageHistory::Saved usage;
+    VolumeAllowance allowance;
   };
 
   struct Episode {
@@ -109,6 +113,7 @@ class ReadHistory {
 
   Duration spin_up_time_{};
   Learned learned_;
+  VolumeAllowance allowance_;
   bool is_cluster_busy_ = false;
   WakeStatistics busy_time_starts_;
   BurstSizeMoments burst_sizes_;

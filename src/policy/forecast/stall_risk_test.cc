@@ -18,6 +18,7 @@ TEST_F(StallRiskTest, LoneVolumeSpinsDownAfterOnePeriodOfUse) {
 
 TEST_F(StallRiskTest, SimultaneousStartsKeepMoreDisksSpinningThanIndependentOnes) {
   constexpr VolumeId kCount = 20;
+  config_.policy.targets_each_volume = false;
   std::vector<size_t> spinning_counts;
   for (const Duration offset : {0min, 6min}) {
     config_.policy.max_disk_cycles_per_day = 1000;

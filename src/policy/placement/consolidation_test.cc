@@ -38,6 +38,7 @@ class HotRunTest : public ConsolidationTest {
   static constexpr size_t kHotRunIndex = 9;
 
   void SetUp() override {
+    config_.policy.targets_each_volume = false;
     StartCluster(4, kVolumeCount);
     for (VolumeId id = 1; id <= kVolumeCount; ++id) CreateVolume(770 * kGiB);
   }

@@ -17,8 +17,7 @@ using LogTerms = VolumeTotals<DiskId, DiskPlanner::LogNeeds>::Terms;
 bool HoldsDisks(const ClusterModel& model, const VolumeModel& volume) {
   return model.IsAwake(volume) &&
          (model.kind != PolicyKind::kIdleTimeout || model.GetState(volume).is_commanded ||
-          volume.age < model.disk_costs.max_spin_up_time ||
-          volume.volume_class() == VolumeClass::kLatency);
+          volume.age < model.disk_costs.max_spin_up_time || volume.has_spinning_class());
 }
 
 bool IsOverStallBudget(const ClusterModel& model, const VolumeModel& volume) {

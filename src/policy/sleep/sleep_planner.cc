@@ -29,6 +29,7 @@ void AddExposure(SleepCandidate::Exposure exposure, SleepCandidate& candidate) {
 }
 
 bool IsKeptAwake(const VolumeStates& states, const VolumeModel& volume) {
+  if (states.volumes[volume.id].exceeds_own_allowance) return true;
   return volume.history.has_been_read() &&
          HasServingDisk(states, volume, StallDecision::kOverBudget) &&
          !HasServingDisk(states, volume, StallDecision::kWithinBudget);
@@ -36,6 +37,35 @@ bool IsKeptAwake(const VolumeStates& states, const VolumeModel& volume) {
 
 StallDecision ToStallDecision(bool is_within_budget) {
   return is_within_budget ? StallDecision::kWithinBudget : StallDecision::kOverBudget;
+}
+
+// The class `archive` permits any wait.
+bool ExceedsOwnAllowance(const ClusterModel& model, const VolumeModel& volume,
+                         const StallRisk& risk) {
+  const double size =
+      std::max(risk.bursts.stalls_per_wake, risk.unscheduled_starts.stalls_per_wake);
+  return model.config.policy.targets_each_volume && size > 0 &&
+         volume.volume_class() != VolumeClass::kArchive &&
+         !volume.history.allowance().CanAffordWake(model.stall_budget.slow_share(), size);
+}
+
+// Returns the disks that must spin for the volumes that cannot afford a stall.
+DiskTable<bool> ApplyOwnAllowances(const ClusterModel& model,
+                                   std::span<const VolumeModel* const> volumes,
+                                   std::span<const StallRisk> risks, VolumeStates& states) {
+  DiskTable<bool> must_spin;
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    const VolumeModel& volume = *volumes[index];
+    const bool is_exceeded = ExceedsOwnAllowance(model, volume, risks[index]);
+    states.volumes[volume.id].exceeds_own_allowance = is_exceeded;
+    if (!is_exceeded) continue;
+    for (const ServingDisk& disk : volume.serving_disks) must_spin[disk.id] = true;
+  }
+  return must_spin;
+}
+
+StallDecision DecideWithoutCandidate(const VolumeStates::Disk& state, bool must_spin) {
+  return must_spin && !state.has_busy_volume ? StallDecision::kOverBudget : StallDecision::kNone;
 }
 
 using CandidateIndexes = absl::flat_hash_map<const DiskModel*, size_t>;
@@ -66,13 +96,18 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
   DiskTable<double> first_read_rates;
   CandidateIndexes disk_candidates;
   std::vector<std::pair<const VolumeModel*, size_t>> archive_candidates;
-  for (const VolumeModel* volume : idle_volumes) {
-    const size_t risk_index = risks.size();
-    risks.push_back(estimator.EstimateRisk(*volume));
+  risks.reserve(idle_volumes.size());
+  for (const VolumeModel* volume : idle_volumes) risks.push_back(estimator.EstimateRisk(*volume));
+  const DiskTable<bool> must_spin = ApplyOwnAllowances(model, idle_volumes, risks, states);
+  for (size_t risk_index = 0; risk_index < idle_volumes.size(); ++risk_index) {
+    const VolumeModel* const volume = idle_volumes[risk_index];
     if (volume->volume_class() != VolumeClass::kArchive) {
       VisitServingDisks(model, *volume, [&](const DiskModel& disk, double share) {
         // A disk that spins for another reason neither saves energy nor stalls a read.
-        if (states.disks[disk.id].has_busy_volume || disk.must_keep_spinning()) return;
+        if (states.disks[disk.id].has_busy_volume || must_spin[disk.id] ||
+            disk.must_keep_spinning()) {
+          return;
+        }
         const auto [entry, is_new] = disk_candidates.try_emplace(&disk, candidates.size());
         if (is_new) candidates.push_back(MakeDiskCandidate(model, disk));
         AddExposure({risk_index, share}, candidates[entry->second]);
@@ -102,7 +137,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
     for (const DiskModel& disk : node.disks) {
       const auto entry = disk_candidates.find(&disk);
       VolumeStates::Disk& state = states.disks[disk.id];
-      state.stall_decision = StallDecision::kNone;
+      state.stall_decision = DecideWithoutCandidate(state, must_spin[disk.id]);
       state.needs_slot_power = false;
       if (entry == disk_candidates.end()) continue;
       const bool is_cold = model.stall_budget.IsTargetUnreachable() &&

@@ -96,7 +96,10 @@ double StallBudget::GetMaxViolationProbability() const {
       violation_credit_ >= 1 ? parameters.violation_rate_growth : parameters.violation_rate_backoff;
   // Credit that is granted early absorbs a violation, but justifies no further risk.
   const double credit = earned_credit_ < 2 ? std::min(violation_credit_, 1.0) : violation_credit_;
-  return parameters.violation_rate_with_one_credit * std::pow(factor, std::floor(credit) - 1);
+  const bool has_recovered = met_window_count_ >= parameters.recovery_window_count;
+  return std::max(
+      parameters.violation_rate_with_one_credit * std::pow(factor, std::floor(credit) - 1),
+      has_recovered ? parameters.recovered_violation_rate : 0);
 }
 
 // Steady readers give a narrow distribution. Reads that come and go give a wide one, whose low end
@@ -156,6 +159,7 @@ void StallBudget::FinishWindow() {
   const bool is_repaying =
       earned_credit_ > 1 + (parameters.credit_per_window / 2) && earned_credit_ < 2;
   if (!is_repaying) violation_credit_ += parameters.credit_per_window;
+  met_window_count_ = allowance >= 0 && stall_count > allowance ? 0 : met_window_count_ + 1;
   // Queueing uses up credit but causes no debt, because no number of spinning disks would repay it.
   if (stall_count > allowance && (allowance >= 0 || violation_credit_ >= 1)) violation_credit_ -= 1;
   violation_credit_ = std::clamp(violation_credit_, parameters.min_violation_credit,

@@ -78,6 +78,7 @@ class StallBudget {
   // early.
   double violation_credit_ = 1;
   double earned_credit_ = 0;
+  uint32_t met_window_count_ = 0;  // Since the last one that stalls have violated.
   // The recent share of windows that queueing alone violates, less the allowed share.
   double queueing_violation_excess_ = 0;
   Duration queueing_violation_hold_{};  // Counts down.

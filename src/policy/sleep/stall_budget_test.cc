@@ -100,6 +100,14 @@ TEST_F(StallBudgetTest, WindowOfOneDayLetsDaytimeReadsCoverTheStallsOfTheNight) 
   }
 }
 
+TEST_F(StallBudgetTest, SleepResumesWithinHoursOfViolatedWindows) {
+  StallBudget budget = MakeBudget(20, 1);
+  const size_t reduced_count = CountSleepers(budget);
+  for (Duration elapsed{}; elapsed < 7h; elapsed += 1s) budget.Observe({1s, 20});
+  EXPECT_GT(CountSleepers(budget), 2 * reduced_count);
+  EXPECT_LT(CountSleepers(budget), CountSleepers(MakeBudget(20)));
+}
+
 TEST_F(StallBudgetTest, ViolatedWindowsReduceSleeping) {
   EXPECT_LT(CountSleepers(MakeBudget(20, 1)), CountSleepers(MakeBudget(20)));
 }

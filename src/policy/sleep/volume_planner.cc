@@ -58,8 +58,7 @@ Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
   }
   if (spinning_count > 0 ||
       model.IsWithin(volume.last_stall_time, kParameters.volumes.burst_hold_time) ||
-      volume.age < kParameters.volumes.offload_idle_time ||
-      volume.volume_class() == VolumeClass::kLatency) {
+      volume.age < kParameters.volumes.offload_idle_time || volume.has_spinning_class()) {
     return {kReduced, "recent I/O", kReads, true};
   }
   return {kSleeping, "no I/O for 60 s", kReads, true};
@@ -67,6 +66,7 @@ Decision DescribeDisks(const ClusterModel& model, const VolumeModel& volume) {
 
 Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
   if (volume.volume_class() == VolumeClass::kLatency) return {kActive, "class latency", kSettings};
+  if (volume.has_spinning_class()) return {kReduced, "class spinning", kSettings};
   if (model.IsWithin(volume.last_stall_time, kParameters.volumes.offload_idle_time)) {
     return {kActive, "read miss"};
   }
@@ -109,6 +109,7 @@ std::optional<Decision> DecideAdaptive(const ClusterModel& model, const VolumeMo
   if (volume.volume_class() == VolumeClass::kLatency) {
     return Decision{kReduced, "class latency", kSettings};
   }
+  if (volume.has_spinning_class()) return Decision{kReduced, "class spinning", kSettings};
   if (history.is_in_use() || (model.stall_budget.IsTargetUnreachable() &&
                               history.idle_time() < kParameters.cold_sleep.read_hold_time)) {
     return Decision{kReduced, "recent reads"};
@@ -160,6 +161,9 @@ Decision DecideIdle(const ClusterModel& model, const VolumeStates& states,
     return {kReduced, "idle, but its expected stalls exceed the stall budget", kStallBudget};
   }
   if (IsInBurst(model, volume)) return {kReduced, "read miss"};
+  if (states.volumes[volume.id].exceeds_own_allowance) {
+    return {kSleeping, "idle, but its disks keep spinning: a stall would exceed its own allowance"};
+  }
   if (HasServingDisk(states, volume, StallDecision::kOverBudget)) {
     return {kSleeping, "idle, but the stall budget keeps one or more of its disks spinning"};
   }
