@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "runtime/posix/receive_buffer.h"
 #include "runtime/posix/socket_error.h"
 
 namespace spindown {
@@ -53,7 +54,7 @@ BIO* BufferedTlsSocket::CreateBio() {
 int BufferedTlsSocket::ReadInput(BIO* bio, std::span<char> destination) {
   BIO_clear_retry_flags(bio);
   if (input_.empty() && receive_size_ > 0) {
-    BufferPtr buffer = Buffer::Allocate(receive_size_);
+    BufferPtr buffer = AcquireReceiveBuffer();
     const ssize_t size = recv(socket_, buffer->bytes().data(), receive_size_, 0);
     has_input_ended_ = size == 0;
     if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) return static_cast<int>(size);

@@ -23,8 +23,10 @@ class BufferedTlsSocket {
   BIO* CreateBio();
 
   // Lets the BIO receive up to `size` bytes at a time, until it has drained the socket.
+  // Requires size <= kReceiveBufferSize.
   void EnableReceive(size_t size) { receive_size_ = size; }
   bool has_input() const { return !input_.empty(); }
+  bool is_receive_enabled() const { return receive_size_ > 0; }
 
   void ReserveOutput(size_t size) { output_.reserve(size); }
   // Sends as much output as the socket takes.

@@ -1,37 +1,36 @@
 #include "runtime/posix/event_loop.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <sys/timerfd.h>
 
 #include <csignal>
 #include <thread>
 
-#include "runtime/posix/asio_completion.h"
+#include "runtime/posix/worker_pool.h"
 #include "runtime/timer_queue.h"
 
 namespace spindown {
-namespace asio = boost::asio;
 
-// Multiplexes all timers onto one Asio timer.
+// Multiplexes all timers onto one timerfd.
 class EventLoop::Reactor final : public Clock {
  public:
+  Reactor() {
+    SPINDOWN_CHECK(wakeup_timer_.is_valid());
+    tasks_.Spawn(WatchWakeupTimer());
+  }
+
   TimePoint GetTime() const override { return std::chrono::steady_clock::now(); }
   WallTime GetWallTime() const override { return std::chrono::system_clock::now(); }
   void Arm(Timer& timer, TimePoint deadline) override { timers_.Push(timer, deadline); }
   void Disarm(Timer& timer) override { timers_.Remove(timer); }
 
-  asio::io_context& io_context() { return io_context_; }
+  Poller& poller() { return poller_; }
   PollingPolicy& polling_policy() { return polling_policy_; }
 
-  // Blocks until a descriptor is ready or the earliest deadline passes. Asio handlers only make
+  // Blocks until a descriptor is ready or the earliest deadline passes. Events only make
   // coroutines ready, so that one iteration processes all available input before it writes.
   void PollEvents() {
     ScheduleWakeup();
-    if (TryBusyPoll()) return;
-    io_context_.run_one();
-    io_context_.poll();
+    if (!TryBusyPoll()) poller_.WaitForEvents();
   }
 
   void FireExpiredTimers() {
@@ -48,7 +47,7 @@ class EventLoop::Reactor final : public Clock {
     const TimePoint start_time = GetTime();
     if (!polling_policy_.BeginWait(start_time)) return false;
     do {
-      if (io_context_.poll() > 0) return true;
+      if (poller_.PollEvents()) return true;
       // The kernel tends to wake a peer or an I/O worker on this core.
       std::this_thread::yield();
     } while (GetTime() < start_time + PollingPolicy::kPollTimeout);
@@ -59,20 +58,28 @@ class EventLoop::Reactor final : public Clock {
   // Never postpones the wakeup: most timers are timeouts that get disarmed, and an early wakeup is
   // cheaper than a system call for each of them.
   void ScheduleWakeup() {
-    if (timers_.GetNextDeadline() >= wakeup_time_) return;
+    if (wakeup_time_ && timers_.GetNextDeadline() >= *wakeup_time_) return;
     wakeup_time_ = timers_.GetNextDeadline();
-    wakeup_timer_.expires_at(wakeup_time_);
-    wakeup_timer_.async_wait([this](boost::system::error_code error) {
-      if (!error) wakeup_time_ = TimePoint::max();
-    });
+    // A value of 0 would disarm the timer. The call also ends its readability.
+    const Duration time = std::max<Duration>(wakeup_time_->time_since_epoch(), 1ns);
+    const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s) / 1ns}};
+    SPINDOWN_CHECK(timerfd_settime(wakeup_timer_.value(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
   }
 
-  asio::io_context io_context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
-  asio::executor_work_guard<asio::io_context::executor_type> work_{io_context_.get_executor()};
-  asio::steady_timer wakeup_timer_{io_context_};
-  TimePoint wakeup_time_ = TimePoint::max();
+  Task<> WatchWakeupTimer() {
+    DescriptorWatch watch(poller_, wakeup_timer_.value());
+    while (true) {
+      co_await watch.WaitUntilReadable();
+      wakeup_time_.reset();
+    }
+  }
+
+  Poller poller_;
+  FileDescriptor wakeup_timer_{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)};
+  std::optional<TimePoint> wakeup_time_;  // Unset once `wakeup_timer_` has expired.
   TimerQueue timers_;
   PollingPolicy polling_policy_;
+  TaskScope tasks_;
 };
 
 EventLoop::EventLoop() : reactor_(std::make_unique<Reactor>()) { std::signal(SIGPIPE, SIG_IGN); }
@@ -96,15 +103,19 @@ void EventLoop::Run(Task<> task) {
 }
 
 Task<> EventLoop::WaitUntilReadable(int descriptor) {
-  asio::posix::stream_descriptor registration(io_context(), descriptor);
-  const absl::Cleanup release_descriptor = [&] { registration.release(); };
-  co_await registration.async_wait(asio::posix::descriptor_base::wait_read, kUseFuture);
+  DescriptorWatch watch(poller(), descriptor);
+  co_await watch.WaitUntilReadable();
 }
 
 Clock& EventLoop::clock() { return *reactor_; }
 
 PollingPolicy& EventLoop::polling_policy() { return reactor_->polling_policy(); }
 
-asio::io_context& EventLoop::io_context() { return reactor_->io_context(); }
+Poller& EventLoop::poller() { return reactor_->poller(); }
+
+WorkerPool& EventLoop::GetResolverPool() {
+  if (!resolver_pool_) resolver_pool_ = std::make_unique<WorkerPool>(*this, 1);
+  return *resolver_pool_;
+}
 
 }  // namespace spindown

@@ -7,14 +7,13 @@
 #include <utility>
 
 #include "runtime/clock.h"
+#include "runtime/posix/descriptor_watch.h"
 #include "runtime/posix/polling_policy.h"
 #include "runtime/task.h"
 
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}
-
 namespace spindown {
+
+class WorkerPool;
 
 // The event loop of one thread. It must outlive every object that is created with it. Constructing
 // it makes the process ignore SIGPIPE.
@@ -46,7 +45,9 @@ class EventLoop {
 
   Clock& clock();
   PollingPolicy& polling_policy();
-  boost::asio::io_context& io_context();
+  Poller& poller();
+  // Has one thread, for host name resolution. The first call starts it.
+  WorkerPool& GetResolverPool();
 
  private:
   class Reactor;
@@ -57,6 +58,7 @@ class EventLoop {
   }
 
   std::unique_ptr<Reactor> reactor_;
+  std::unique_ptr<WorkerPool> resolver_pool_;
   WaitQueue end_of_iteration_;
   std::optional<uid_t> cluster_owner_;
 };

@@ -1,16 +1,12 @@
 #include "runtime/posix/io_ring.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <liburing.h>
 #include <spdlog/spdlog.h>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include <algorithm>
 #include <array>
 
 #include "base/check.h"
-#include "runtime/posix/asio_completion.h"
 
 namespace spindown {
 namespace {
@@ -149,10 +145,9 @@ Task<> IoRing::SubmitOperations() {
 }
 
 Task<> IoRing::PollCompletions() {
-  boost::asio::posix::stream_descriptor registration(loop_.io_context(), ring_->ring_fd);
-  const absl::Cleanup release_descriptor = [&] { registration.release(); };
+  DescriptorWatch watch(loop_.poller(), ring_->ring_fd);
   while (true) {
-    co_await registration.async_wait(boost::asio::posix::descriptor_base::wait_read, kUseFuture);
+    co_await watch.WaitUntilReadable();
     ReapCompletions();
   }
 }

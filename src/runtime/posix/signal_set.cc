@@ -1,32 +1,52 @@
 #include "runtime/posix/signal_set.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/signal_set.hpp>
+#include <fcntl.h>
 
-#include "runtime/posix/asio_completion.h"
+#include <array>
+#include <atomic>
+#include <cerrno>
+
+#include "base/check.h"
 
 namespace spindown {
+namespace {
 
-struct SignalSet::State {
-  explicit State(EventLoop& loop) : signals(loop.io_context()) {}
+// The write end of the pipe of the set that catches each signal, or 0.
+std::array<std::atomic<int>, NSIG> pipes_by_signal;
 
-  boost::asio::signal_set signals;
-  // Outlives a cancelled wait, so that its signal goes to the next one.
-  std::optional<Future<std::tuple<boost::system::error_code, int>>> next_signal;
-};
-
-SignalSet::SignalSet(EventLoop& loop, std::initializer_list<int> signal_numbers)
-    : state_(std::make_unique<State>(loop)) {
-  for (const int signal_number : signal_numbers) state_->signals.add(signal_number);
+void WriteSignalNumber(int signal_number) {
+  const int previous_errno = errno;
+  const auto byte = static_cast<uint8_t>(signal_number);
+  if (const int pipe = pipes_by_signal[signal_number]) std::ignore = write(pipe, &byte, 1);
+  errno = previous_errno;
 }
 
-SignalSet::~SignalSet() = default;
+}  // namespace
+
+SignalSet::SignalSet(EventLoop& loop, std::initializer_list<int> signal_numbers)
+    : loop_(loop), signal_numbers_(signal_numbers) {
+  std::array<int, 2> ends{};
+  SPINDOWN_CHECK(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0);
+  read_end_ = FileDescriptor(ends[0]);
+  write_end_ = FileDescriptor(ends[1]);
+  for (const int signal_number : signal_numbers_) {
+    SPINDOWN_CHECK(pipes_by_signal.at(signal_number).exchange(write_end_.value()) == 0);
+    std::signal(signal_number, WriteSignalNumber);
+  }
+}
+
+SignalSet::~SignalSet() {
+  for (const int signal_number : signal_numbers_) {
+    std::signal(signal_number, SIG_DFL);
+    pipes_by_signal[signal_number] = 0;
+  }
+}
 
 Task<int> SignalSet::WaitForSignal() {
-  if (!state_->next_signal) state_->next_signal = state_->signals.async_wait(kUseFuture);
-  const auto next_signal = *state_->next_signal;
-  const auto [error, signal_number] = co_await next_signal;
-  state_->next_signal.reset();
+  uint8_t signal_number = 0;
+  while (read(read_end_.value(), &signal_number, 1) != 1) {
+    co_await loop_.WaitUntilReadable(read_end_.value());
+  }
   co_return signal_number;
 }
 

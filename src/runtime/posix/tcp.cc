@@ -2,13 +2,15 @@
 
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include <vector>
 
-#include "runtime/posix/asio_completion.h"
 #include "runtime/posix/socket_error.h"
 #include "runtime/posix/socket_user.h"
 #include "runtime/posix/tcp_stream.h"
+#include "runtime/posix/worker_pool.h"
 
 namespace spindown {
 namespace {
@@ -32,7 +34,6 @@ void SelectCongestionControl(int socket) {
 
 // Accepted sockets inherit the options of their listener.
 void ConfigureSocket(int socket, Duration keepalive_timeout = kDefaultKeepaliveTimeout) {
-  fcntl(socket, F_SETFD, FD_CLOEXEC);
   SelectCongestionControl(socket);
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   EnableKeepalive(socket, keepalive_timeout);
@@ -51,34 +52,55 @@ HostPort ToHostPort(const tcp::endpoint& endpoint) {
   return {endpoint.address().to_string(), endpoint.port()};
 }
 
+error_code GetLastError() { return {errno, boost::system::system_category()}; }
+
+FileDescriptor OpenSocket(const tcp::endpoint& endpoint) {
+  return FileDescriptor(
+      socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+tcp::endpoint GetLocalEndpoint(const FileDescriptor& socket) {
+  tcp::endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  getsockname(socket.value(), endpoint.data(), &size);
+  return endpoint;
+}
+
+// Blocks. The result has at least one endpoint, or an error.
+std::pair<std::vector<tcp::endpoint>, error_code> ResolveHost(const HostPort& address) {
+  boost::asio::io_context context;
+  error_code error;
+  const auto entries =
+      tcp::resolver(context).resolve(address.host, std::to_string(address.port), error);
+  if (!error && entries.empty()) error = boost::asio::error::host_not_found;
+  return {{entries.begin(), entries.end()}, error};
+}
+
 class TcpListener final : public Listener {
  public:
-  // Throws boost::system::system_error.
-  TcpListener(EventLoop& loop, const HostPort& address, ClientUsers users,
-              Duration keepalive_timeout)
+  // Requires a listening `socket`.
+  TcpListener(EventLoop& loop, FileDescriptor socket, const std::string& host, ClientUsers users)
       : loop_(loop),
         owner_(users == ClientUsers::kAll ? std::nullopt : loop.cluster_owner()),
-        acceptor_(loop.io_context(), *tcp::resolver(loop.io_context())
-                                          .resolve(address.host, std::to_string(address.port))
-                                          .begin()),
-        local_address_(FormatHostPort({address.host, acceptor_.local_endpoint().port()})) {
-    ConfigureSocket(acceptor_.native_handle(), keepalive_timeout);
-    acceptor_.non_blocking(true);
-  }
+        socket_(std::move(socket)),
+        watch_(loop.poller(), socket_.value()),
+        local_address_(FormatHostPort({host, GetLocalEndpoint(socket_).port()})) {}
 
   Task<std::unique_ptr<ByteStream>> Accept() override {
     while (true) {
       // Waiting before each accept keeps a full backlog from starving the accepted connections.
-      co_await acceptor_.async_wait(tcp::acceptor::wait_read, kUseFuture);
-      TcpSocket socket(loop_.io_context());
+      co_await watch_.WaitUntilReadable();
       tcp::endpoint peer;
-      error_code error;
-      std::ignore = acceptor_.accept(socket, peer, error);
-      if (!error && IsPermitted(socket, peer)) {
-        fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      socklen_t size = peer.capacity();
+      FileDescriptor socket(
+          accept4(socket_.value(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket.is_valid()) {
+        if (!IsPermitted(socket, peer)) continue;
         co_return std::make_unique<TcpStream>(loop_, std::move(socket), ToHostPort(peer));
       }
-      if (error && error != boost::asio::error::would_block) {
+      if (const error_code error = GetLastError();
+          error != boost::asio::error::would_block &&
+          error != boost::asio::error::connection_aborted) {
         spdlog::warn("cannot accept a connection on {}: {}", local_address_, error.message());
         co_await loop_.clock().SleepFor(kAcceptRetryDelay);
       }
@@ -88,10 +110,9 @@ class TcpListener final : public Listener {
   const std::string& GetLocalAddress() const override { return local_address_; }
 
  private:
-  bool IsPermitted(const TcpSocket& socket, const tcp::endpoint& peer) const {
+  bool IsPermitted(const FileDescriptor& socket, const tcp::endpoint& peer) const {
     if (!owner_) return true;
-    error_code ignored_error;  // The check then finds no socket.
-    const Result<> checked = CheckClientUser(peer, socket.local_endpoint(ignored_error), *owner_);
+    const Result<> checked = CheckClientUser(peer, GetLocalEndpoint(socket), *owner_);
     if (!checked) {
       spdlog::warn("refusing a connection on {}: {}", local_address_, checked.error().message);
     }
@@ -100,7 +121,8 @@ class TcpListener final : public Listener {
 
   EventLoop& loop_;
   std::optional<uid_t> owner_;
-  tcp::acceptor acceptor_;
+  FileDescriptor socket_;
+  DescriptorWatch watch_;
   std::string local_address_;
 };
 
@@ -118,23 +140,21 @@ int GetErrorPriority(const error_code& error) {
 class Connector {
  public:
   Connector(EventLoop& loop, Duration timeout)
-      : loop_(loop), deadline_(loop.clock().GetTime() + timeout), socket_(loop.io_context()) {}
+      : loop_(loop), deadline_(loop.clock().GetTime() + timeout) {}
 
   Task<error_code> ConnectToHost(const HostPort& address) {
-    // Parsing a numeric address first avoids starting Asio's resolver thread.
+    // Parsing a numeric address first avoids starting the resolver's thread.
     error_code error;
     const auto ip_address = boost::asio::ip::make_address(address.host, error);
     if (!error) co_return co_await ConnectToEndpoint({ip_address, address.port});
 
-    tcp::resolver resolver(loop_.io_context());
-    const auto resolution =
-        resolver.async_resolve(address.host, std::to_string(address.port), kUseFuture);
+    const auto resolution = loop_.GetResolverPool().Call([address] { return ResolveHost(address); });
     co_await loop_.clock().WaitUntil(resolution.completed(), deadline_);
     if (!resolution.is_ready()) co_return boost::asio::error::timed_out;
-    tcp::resolver::results_type entries;
-    std::tie(error, entries) = co_await resolution;
-    for (const auto& entry : entries) {
-      const error_code attempt_error = co_await ConnectToEndpoint(entry.endpoint());
+    std::vector<tcp::endpoint> endpoints;
+    std::tie(endpoints, error) = co_await resolution;
+    for (const tcp::endpoint& endpoint : endpoints) {
+      const error_code attempt_error = co_await ConnectToEndpoint(endpoint);
       if (!attempt_error) co_return attempt_error;
       if (!error || GetErrorPriority(attempt_error) >= GetErrorPriority(error)) {
         error = attempt_error;
@@ -144,41 +164,49 @@ class Connector {
   }
 
   const tcp::endpoint& endpoint() const { return endpoint_; }
-  TcpSocket TakeSocket() { return std::move(socket_); }
+  FileDescriptor TakeSocket() { return std::move(socket_); }
 
  private:
   Task<error_code> ConnectToEndpoint(tcp::endpoint endpoint) {
-    error_code error;
     endpoint_ = endpoint;
-    socket_ = TcpSocket(loop_.io_context());
-    std::ignore = socket_.open(endpoint.protocol(), error);
-    if (error) co_return error;
-    ConfigureSocket(socket_.native_handle());
+    socket_ = OpenSocket(endpoint);
+    if (!socket_.is_valid()) co_return GetLastError();
+    ConfigureSocket(socket_.value());
     // Lets a restarting server bind its port even if this socket got it as its ephemeral port.
-    SetOption(socket_.native_handle(), SOL_SOCKET, SO_REUSEADDR, 1);
-    SetErrorQueueEnabled(socket_.native_handle(), endpoint, true);
+    SetOption(socket_.value(), SOL_SOCKET, SO_REUSEADDR, 1);
+    SetErrorQueueEnabled(socket_.value(), endpoint, true);
 
-    const auto connection = socket_.async_connect(endpoint, kUseFuture);
-    co_await loop_.clock().WaitUntil(connection.completed(), deadline_);
-    if (!connection.is_ready()) co_return boost::asio::error::timed_out;
-    std::tie(error) = co_await connection;
+    const error_code error = co_await AwaitConnection();
     // A host without a listener answers with a TCP reset. ICMP "port unreachable" has the same
     // errno, but comes from a firewall, and says nothing about the peer's process.
-    if (error == boost::asio::error::connection_refused && HasIcmpError(socket_.native_handle())) {
+    if (error == boost::asio::error::connection_refused && HasIcmpError(socket_.value())) {
       co_return boost::asio::error::host_unreachable;
     }
-    SetErrorQueueEnabled(socket_.native_handle(), endpoint, false);
+    SetErrorQueueEnabled(socket_.value(), endpoint, false);
     // Without a listener, a socket whose ephemeral port equals the target's connects to itself.
-    if (!error && socket_.local_endpoint(error) == endpoint) {
+    if (!error && GetLocalEndpoint(socket_) == endpoint) {
       co_return boost::asio::error::connection_refused;
     }
     co_return error;
   }
 
+  Task<error_code> AwaitConnection() {
+    if (connect(socket_.value(), endpoint_.data(), endpoint_.size()) == 0) co_return error_code();
+    if (errno != EINPROGRESS) co_return GetLastError();
+    DescriptorWatch watch(loop_.poller(), socket_.value());
+    if (!co_await loop_.clock().WaitUntil(watch.SubscribeToOutput(), deadline_)) {
+      co_return boost::asio::error::timed_out;
+    }
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    getsockopt(socket_.value(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    co_return error_code(error_number, boost::system::system_category());
+  }
+
   EventLoop& loop_;
   TimePoint deadline_;
   tcp::endpoint endpoint_;
-  TcpSocket socket_;
+  FileDescriptor socket_;
 };
 
 }  // namespace
@@ -195,12 +223,21 @@ Result<std::unique_ptr<Listener>> ListenTcp(EventLoop& loop, std::string_view ad
                                             ClientUsers users, Duration keepalive_timeout) {
   const Result<HostPort> local = ParseHostPort(address);
   if (!local) return ForwardError(local);
-  try {
-    return std::make_unique<TcpListener>(loop, *local, users, keepalive_timeout);
-  } catch (const boost::system::system_error& error) {
-    return MakeError(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
-                     error.code().message());
+  const auto make_error = [&](const error_code& error) {
+    return MakeError(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, error.message());
+  };
+  const auto [endpoints, error] = ResolveHost(*local);
+  if (error) return make_error(error);
+  const tcp::endpoint& endpoint = endpoints.front();
+  FileDescriptor socket = OpenSocket(endpoint);
+  if (!socket.is_valid()) return make_error(GetLastError());
+  SetOption(socket.value(), SOL_SOCKET, SO_REUSEADDR, 1);
+  ConfigureSocket(socket.value(), keepalive_timeout);
+  if (bind(socket.value(), endpoint.data(), endpoint.size()) != 0 ||
+      listen(socket.value(), SOMAXCONN) != 0) {
+    return make_error(GetLastError());
   }
+  return std::make_unique<TcpListener>(loop, std::move(socket), local->host, users);
 }
 
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::string address,
@@ -220,8 +257,8 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(EventLoop& loop, std::strin
                           checked.error().message);
     }
   }
-  TcpSocket socket = connector.TakeSocket();
-  SetOption(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, stall_timeout / 1ms);
+  FileDescriptor socket = connector.TakeSocket();
+  SetOption(socket.value(), IPPROTO_TCP, TCP_USER_TIMEOUT, stall_timeout / 1ms);
   co_return std::make_unique<TcpStream>(loop, std::move(socket), *std::move(peer));
 }
 

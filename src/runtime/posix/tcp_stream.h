@@ -1,8 +1,5 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
 #include <memory>
 #include <optional>
 
@@ -14,15 +11,12 @@
 
 namespace spindown {
 
-using TcpSocket =
-    boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
-
-// Asio only reports readiness. Each transfer is a non-blocking system call, so no buffer is in use
+// The loop only reports readiness. Each transfer is a non-blocking system call, so no buffer is in use
 // while a coroutine is suspended, and cancellation needs no cleanup.
 class TcpStream final : public ByteStream, private Timer {
  public:
-  // Requires a connected `socket`.
-  TcpStream(EventLoop& loop, TcpSocket socket, HostPort peer);
+  // Requires a connected, non-blocking `socket`.
+  TcpStream(EventLoop& loop, FileDescriptor socket, HostPort peer);
   ~TcpStream() override;
 
   Task<Result<size_t>> ReadSome(std::span<char> destination) override;
@@ -63,7 +57,8 @@ class TcpStream final : public ByteStream, private Timer {
   Task<Result<>> RunHandshake(TlsSession session);
 
   EventLoop& loop_;
-  TcpSocket socket_;
+  FileDescriptor socket_;  // Invalid once `status_` is an error.
+  DescriptorWatch watch_;
   std::string peer_address_;
   std::string peer_host_;
   std::optional<TlsSession> tls_;

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/result_macros.h"
 #include "base/units.h"
+#include "runtime/posix/receive_buffer.h"
 #include "runtime/posix/socket_error.h"
 
 namespace spindown {
@@ -22,9 +23,16 @@ constexpr size_t kMaxRecordOverhead = 32;
 constexpr size_t kMaxTransferSize = 15 * kMaxRecordSize;
 
 // Returns the most ciphertext that one system call transfers for `plaintext_size` bytes.
-size_t GetTransferSize(size_t plaintext_size) {
+constexpr size_t GetTransferSize(size_t plaintext_size) {
   const size_t size = std::min(plaintext_size, kMaxTransferSize);
   return size + (DivideRoundingUp(size, kMaxRecordSize) * kMaxRecordOverhead);
+}
+
+static_assert(GetTransferSize(SIZE_MAX) <= kReceiveBufferSize);
+
+// ERR_clear_error visits all 16 entries of the queue, even if it is empty.
+void ClearOpenSslErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
 }
 
 // The common name is the name of a client, and must never pass for a host name.
@@ -123,10 +131,11 @@ std::string TlsSession::GetPeerName() const {
 }
 
 Result<size_t> TlsSession::TryRead(std::span<char> destination) {
-  ERR_clear_error();
+  ClearOpenSslErrors();
   socket_->EnableReceive(GetTransferSize(std::max(destination.size(), kMaxRecordSize)));
   size_t total_size = 0;
-  while (read_status_ && total_size < destination.size()) {
+  while (read_status_ && total_size < destination.size() &&
+         (socket_->is_receive_enabled() || HasBufferedInput())) {
     const std::span<char> remainder = destination.subspan(total_size);
     size_t size = 0;
     if (SSL_read_ex(ssl_.get(), remainder.data(), remainder.size(), &size) != 1) {
@@ -153,7 +162,7 @@ Result<size_t> TlsSession::TryWrite(std::span<const iovec> vectors) {
 }
 
 Result<> TlsSession::WriteRecords(std::span<const iovec> vectors) {
-  ERR_clear_error();
+  ClearOpenSslErrors();
   size_t remaining_size = 0;
   for (const iovec& vector : vectors) remaining_size += vector.iov_len;
   remaining_size = std::min(remaining_size, kMaxTransferSize);

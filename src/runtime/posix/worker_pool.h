@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <type_traits>
+#include <vector>
 
 #include "runtime/future.h"
 #include "runtime/posix/event_loop.h"
@@ -45,9 +47,14 @@ class WorkerPool {
   };
 
   void Enqueue(Job job);
+  Task<> AwaitFinishedJobs(EventLoop& loop);
+  void CompleteFinishedJobs();
 
-  EventLoop& loop_;
+  std::mutex mutex_;  // Guards `finished_jobs_`.
+  std::vector<std::unique_ptr<Job>> finished_jobs_;
+  FileDescriptor finish_event_;
   std::unique_ptr<boost::asio::thread_pool> threads_;
+  TaskScope tasks_;
 };
 
 }  // namespace spindown
