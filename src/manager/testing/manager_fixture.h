@@ -96,6 +96,7 @@ class ManagerFixture : public testing::Test {
   static std::string GetNodeAddress(NodeId node) { return fmt::format("node:{}", node); }
 
   Config config_;
+  NodeId manager_node_ = 100;            // The node that each manager takes for its own.
   std::map<NodeId, std::string> racks_;  // Labels. Set them before StartCluster.
   decltype(ManagerHostOptions::replicate_volume_record) replicate_volume_record_;
   decltype(ManagerHostOptions::replicate_volume_state) replicate_volume_state_;

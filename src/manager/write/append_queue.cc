@@ -31,6 +31,16 @@ StreamRank RankStream(const StreamAppender& appender, TimePoint now) {
           appender.WasRecentlySlow(now), fill >= kRelocationLimit};
 }
 
+// A local member saves the messages of one copy and of one confirmation. Rotating disks are busy at
+// any rate of appends, so their volumes must all use the first pair of their group.
+bool IsLocalWithoutSeeks(const Stream& stream, NodeId local_node) {
+  return std::ranges::any_of(stream.disks,
+                             [&](const DiskStatus* disk) { return disk->id.node == local_node; }) &&
+         std::ranges::all_of(stream.disks, [](const DiskStatus* disk) {
+           return disk->view.break_even_bit_width == 0;
+         });
+}
+
 // Applying a zero record takes time in proportion to its length, which this bounds as well.
 uint64_t GetWindowCost(const LogRecord& record) {
   return kSectorSize + (record.data.empty() ? record.range.length / kKiB : record.data.size());
@@ -78,10 +88,12 @@ void AppendQueue::DiscardCopies(Stream& stream) {
 }
 
 void AppendQueue::SortStreams() {
+  const auto& pairs = volume_.directive().log_pairs;
   std::ranges::stable_sort(appenders_, {}, [&](const auto& appender) {
-    return std::ranges::find_if(volume_.directive().log_pairs, [&](const LogPair& pair) {
-      return appender->stream().IsOnPair(pair);
-    });
+    const Stream& stream = appender->stream();
+    const auto pair =
+        std::ranges::find_if(pairs, [&](const LogPair& other) { return stream.IsOnPair(other); });
+    return std::tuple(pair == pairs.end() || !IsLocalWithoutSeeks(stream, volume_.host().node), pair);
   });
   RebuildWorkingSet();
   HandleStreamChange();

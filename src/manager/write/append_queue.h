@@ -40,7 +40,7 @@ class AppendQueue final : private StreamAppender::Observer {
   void AddStream(Stream& stream);
   // Seals `stream` at its committed index, and destroys its appender.
   void SealStream(Stream& stream);
-  // Orders the streams as in the volume's directive.
+  // Orders the streams as in the volume's directive, but a local pair without seeks first.
   void SortStreams();
 
   // Returns the best stream, or null if every stream is failing.

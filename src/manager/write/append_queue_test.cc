@@ -102,6 +102,21 @@ TEST_F(AppendQueueTest, PassthroughPairIsHedgedOnlyIfItStopsCommitting) {
   EXPECT_EQ(CountProbeHits("manager.append_hedged"), 1);
 }
 
+TEST_F(AppendQueueTest, LocalPairIsPreferredOnlyIfNeitherDiskSeeks) {
+  manager_node_ = 5;
+  StartCluster();
+  const auto is_logged_locally = [&](uint8_t partner_bit_width) {
+    GetView(5).break_even_bit_width = 0;
+    GetView(6).break_even_bit_width = partner_bit_width;
+    world_.RunFor(1s);
+    const uint64_t access_count = CountAccesses(5, IoPriority::kLogAppend);
+    Write(kBlock, 'a');
+    return CountAccesses(5, IoPriority::kLogAppend) > access_count;
+  };
+  EXPECT_FALSE(is_logged_locally(/*partner_bit_width=*/21));
+  EXPECT_TRUE(is_logged_locally(/*partner_bit_width=*/0));
+}
+
 TEST_F(AppendQueueTest, RecordThatWaitsForItsPredecessorIsNotTruncated) {
   StartWithLargeLogs();
   auto writes = StripeOverPausedPair();
