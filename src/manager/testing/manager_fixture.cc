@@ -9,7 +9,6 @@
 namespace spindown::manager {
 namespace {
 
-
 Task<> RunNode(Node& node) { EXPECT_TRUE(co_await node.Run()); }
 
 }  // namespace
@@ -28,7 +27,8 @@ ManagerFixture::ManagerProcess::ManagerProcess(ManagerFixture& fixture, Epoch ep
       metadata(fixture.metadata_, process),
       server(process.network()),
       host(MakeManagerHost(
-          {process.runtime(), metadata, server, fixture.config_, fixture.manager_node_, epoch, [] {},
+          {process.runtime(), metadata, server, fixture.config_, fixture.manager_node_, epoch,
+           [] {},
            ResolveDiskProfile(fixture.config_.disk).DescribeDevice().access.GetBreakEvenSize(),
            fixture.replicate_volume_record_, fixture.replicate_volume_state_})) {
   process.runtime().memory.SetTotalSize(fixture.config_.node.memory_size, /*checksum_size=*/0);
@@ -115,8 +115,12 @@ void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) 
 
 void ManagerFixture::StartManager(std::vector<StreamProgress> open_streams) {
   const Epoch epoch = ++directive_.epoch;
-  const EpochRecord record{
-      record_.id, epoch, fixture.manager_node_, epoch, GetManagerAddress(epoch), std::move(open_streams)};
+  const EpochRecord record{record_.id,
+                           epoch,
+                           manager_node_,
+                           epoch,
+                           GetManagerAddress(epoch),
+                           std::move(open_streams)};
   const EpochPageRecord page{.epochs = std::vector(record_.id + 1, epoch)};
   ASSERT_TRUE(
       metadata_.Commit({.puts = {{MakeKey<EpochRecord>(record_.id), EncodeRecord(record)},

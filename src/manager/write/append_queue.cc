@@ -93,7 +93,8 @@ void AppendQueue::SortStreams() {
     const Stream& stream = appender->stream();
     const auto pair =
         std::ranges::find_if(pairs, [&](const LogPair& other) { return stream.IsOnPair(other); });
-    return std::tuple(pair == pairs.end() || !IsLocalWithoutSeeks(stream, volume_.host().node), pair);
+    return std::tuple(pair == pairs.end() || !IsLocalWithoutSeeks(stream, volume_.host().node),
+                      pair);
   });
   RebuildWorkingSet();
   HandleStreamChange();

@@ -6,9 +6,7 @@
 
 namespace spindown {
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  SPINDOWN_CHECK(epoll_.is_valid());
-}
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) { SPINDOWN_CHECK(epoll_.is_valid()); }
 
 bool Poller::DispatchEvents(int timeout_ms) {
   if (events_.size() <= subscription_count_) events_.resize((2 * subscription_count_) + 1);

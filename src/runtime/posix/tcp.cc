@@ -148,7 +148,8 @@ class Connector {
     const auto ip_address = boost::asio::ip::make_address(address.host, error);
     if (!error) co_return co_await ConnectToEndpoint({ip_address, address.port});
 
-    const auto resolution = loop_.GetResolverPool().Call([address] { return ResolveHost(address); });
+    const auto resolution =
+        loop_.GetResolverPool().Call([address] { return ResolveHost(address); });
     co_await loop_.clock().WaitUntil(resolution.completed(), deadline_);
     if (!resolution.is_ready()) co_return boost::asio::error::timed_out;
     std::vector<tcp::endpoint> endpoints;

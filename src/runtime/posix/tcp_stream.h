@@ -11,8 +11,8 @@
 
 namespace spindown {
 
-// The loop only reports readiness. Each transfer is a non-blocking system call, so no buffer is in use
-// while a coroutine is suspended, and cancellation needs no cleanup.
+// The loop only reports readiness. Each transfer is a non-blocking system call, so no buffer is in
+// use while a coroutine is suspended, and cancellation needs no cleanup.
 class TcpStream final : public ByteStream, private Timer {
  public:
   // Requires a connected, non-blocking `socket`.
