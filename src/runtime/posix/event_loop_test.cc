@@ -55,5 +55,18 @@ TEST(EventLoopTest, CancelledWaitLosesNoSignal) {
   EXPECT_EQ(loop.Run(signals.WaitForSignal()), SIGUSR2);
 }
 
+TEST(EventLoopTest, EverySetReceivesASignalAndOutlivesTheOthers) {
+  EventLoop loop;
+  SignalSet first_signals(loop, {SIGUSR1});
+  {
+    SignalSet second_signals(loop, {SIGUSR1, SIGUSR2});
+    ASSERT_EQ(raise(SIGUSR1), 0);
+    EXPECT_EQ(loop.Run(first_signals.WaitForSignal()), SIGUSR1);
+    EXPECT_EQ(loop.Run(second_signals.WaitForSignal()), SIGUSR1);
+  }
+  ASSERT_EQ(raise(SIGUSR1), 0);
+  EXPECT_EQ(loop.Run(first_signals.WaitForSignal()), SIGUSR1);
+}
+
 }  // namespace
 }  // namespace spindown

@@ -5,49 +5,83 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <csignal>
+#include <mutex>
 
 #include "base/check.h"
 
 namespace spindown {
+
+// Carries one byte for each caught signal. A handler on another thread can use it at any time, so
+// it is reused and never destroyed.
+struct SignalPipe {
+  std::array<int, 2> ends{};
+  std::array<std::atomic<bool>, NSIG> catches{};
+  bool is_in_use = false;
+  SignalPipe* next = nullptr;
+};
+
 namespace {
 
-// The write end of the pipe of the set that catches each signal, or 0.
-std::array<std::atomic<int>, NSIG> pipes_by_signal;
+std::mutex pipes_mutex;  // Guards every change of the list and of its pipes.
+std::atomic<SignalPipe*> first_pipe;
+
+// Returns the first pipe that satisfies `predicate`, or null.
+template <typename Predicate>
+SignalPipe* FindPipe(Predicate predicate) {
+  SignalPipe* pipe = first_pipe;
+  while (pipe != nullptr && !predicate(*pipe)) pipe = pipe->next;
+  return pipe;
+}
 
 void WriteSignalNumber(int signal_number) {
   const int previous_errno = errno;
   const auto byte = static_cast<uint8_t>(signal_number);
-  if (const int pipe = pipes_by_signal[signal_number]) std::ignore = write(pipe, &byte, 1);
+  for (const SignalPipe* pipe = first_pipe; pipe != nullptr; pipe = pipe->next) {
+    if (pipe->catches[signal_number]) std::ignore = write(pipe->ends[1], &byte, 1);
+  }
   errno = previous_errno;
 }
 
 }  // namespace
 
-SignalSet::SignalSet(EventLoop& loop, std::initializer_list<int> signal_numbers)
-    : loop_(loop), signal_numbers_(signal_numbers) {
-  std::array<int, 2> ends{};
-  SPINDOWN_CHECK(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0);
-  read_end_ = FileDescriptor(ends[0]);
-  write_end_ = FileDescriptor(ends[1]);
-  for (const int signal_number : signal_numbers_) {
-    SPINDOWN_CHECK(pipes_by_signal.at(signal_number).exchange(write_end_.value()) == 0);
+SignalSet::SignalSet(EventLoop& loop, std::initializer_list<int> signal_numbers) : loop_(loop) {
+  const std::scoped_lock lock(pipes_mutex);
+  pipe_ = FindPipe([](const SignalPipe& pipe) { return !pipe.is_in_use; });
+  if (pipe_ == nullptr) {
+    pipe_ = new SignalPipe{.next = first_pipe};
+    SPINDOWN_CHECK(pipe2(pipe_->ends.data(), O_CLOEXEC | O_NONBLOCK) == 0);
+    first_pipe = pipe_;
+  }
+  pipe_->is_in_use = true;
+  while (TakeSignal()) {
+  }
+  for (const int signal_number : signal_numbers) {
+    pipe_->catches.at(signal_number) = true;
     std::signal(signal_number, WriteSignalNumber);
   }
 }
 
 SignalSet::~SignalSet() {
-  for (const int signal_number : signal_numbers_) {
-    std::signal(signal_number, SIG_DFL);
-    pipes_by_signal[signal_number] = 0;
+  const std::scoped_lock lock(pipes_mutex);
+  pipe_->is_in_use = false;
+  for (int number = 0; number < NSIG; ++number) {
+    if (!pipe_->catches[number].exchange(false)) continue;
+    const auto catches_signal = [&](const SignalPipe& pipe) { return pipe.catches[number].load(); };
+    if (FindPipe(catches_signal) == nullptr) std::signal(number, SIG_DFL);
   }
 }
 
-Task<int> SignalSet::WaitForSignal() {
+std::optional<int> SignalSet::TakeSignal() const {
   uint8_t signal_number = 0;
-  while (read(read_end_.value(), &signal_number, 1) != 1) {
-    co_await loop_.WaitUntilReadable(read_end_.value());
+  if (read(pipe_->ends[0], &signal_number, 1) != 1) return std::nullopt;
+  return signal_number;
+}
+
+Task<int> SignalSet::WaitForSignal() {
+  for (;; co_await loop_.WaitUntilReadable(pipe_->ends[0])) {
+    if (const std::optional<int> signal_number = TakeSignal()) co_return *signal_number;
   }
-  co_return signal_number;
 }
 
 }  // namespace spindown
