@@ -223,6 +223,10 @@ paths:
         - $ref: "#/components/parameters/PageAfter"
         - $ref: "#/components/parameters/PageLimit"
         - {name: name_contains, in: query, description: Ignores case., schema: {type: string}}
+        - name: labels
+          in: query
+          description: A comma-separated list of KEY and KEY=VALUE. All must match.
+          schema: {type: string}
         - $ref: "#/components/parameters/Cached"
       responses:
         "200":
@@ -261,7 +265,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: updateVolume
-      summary: Grow a volume, or change its class or its limits.
+      summary: Grow a volume, or change its class, its limits or its labels.
       x-role: administrator
       requestBody:
         required: true
@@ -305,6 +309,29 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Volume"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/rename:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: renameVolume
+      summary: Also fences the volume. Fails with 409 while a client is connected.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {type: string}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Volume"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/snapshots:
     get:
       operationId: listSnapshots
@@ -337,6 +364,12 @@ paths:
                   minItems: 1
                   maxItems: 32
                   items: {type: string, description: VOLUME@NAME.}
+                wait_seconds:
+                  type: number
+                  exclusiveMinimum: 0
+                  description: >-
+                    First wait this long for the copy of each unfinished clone, or for a revert.
+                    After that the status is 504, and no snapshot is taken.
       responses:
         "200":
           description: Success.
@@ -415,6 +448,10 @@ paths:
               required: [name]
               properties:
                 name: {type: string}
+                class: {$ref: "#/components/schemas/VolumeClass"}
+                replicas: {enum: [2, 3], description: "Like the class, by default the origin's."}
+                labels: {$ref: "#/components/schemas/LabelChanges"}
+                idempotency_key: {$ref: "#/components/schemas/IdempotencyKey"}
       responses:
         "200":
           description: Success.
@@ -1224,10 +1261,25 @@ components:
         preallocate: {type: boolean}
         wait_until_awake: {type: boolean, default: true}
         is_restoring: {type: boolean, description: Refuses snapshots until an update clears it.}
+        labels: {$ref: "#/components/schemas/LabelChanges"}
+        idempotency_key: {$ref: "#/components/schemas/IdempotencyKey"}
+    IdempotencyKey:
+      type: string
+      pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"
+      description: >-
+        If the volume of this name was created with this key, the request succeeds and returns that
+        volume unchanged.
+    LabelChanges:
+      type: object
+      description: >-
+        Null removes a label. The others stay. A volume has at most 16, with 512 bytes in all.
+      propertyNames: {pattern: "^[A-Za-z0-9][A-Za-z0-9._/-]{0,63}$"}
+      additionalProperties: {type: [string, "null"], description: Printable ASCII without a comma.}
     VolumeUpdate:
       type: object
       additionalProperties: false
       properties:
+        labels: {$ref: "#/components/schemas/LabelChanges"}
         size_bytes: {type: integer, description: At least the current size.}
         is_restoring: {type: boolean}
         iops_limit: {type: integer, minimum: 0, description: Requests per second. 0 is no limit.}
@@ -1248,11 +1300,13 @@ components:
                  offloaded_bytes, redundancy, is_migrating, has_lost_records, repair_bytes,
                  single_rack_home_bytes, single_rack_record_count, unplaced_bytes,
                  used_bytes, snapshot_count, snapshot_bytes, snapshot_reserved_bytes, is_reverting,
-                 uncopied_clone_bytes,
+                 uncopied_clone_bytes, serial, labels,
                  blocked_reason, iops_limit, bandwidth_limit_bytes, allowed_clients]
       properties:
         name: {type: string}
         id: {type: integer}
+        serial: {type: string, description: Outlasts a rename. No other volume has it.}
+        labels: {type: object, additionalProperties: {type: string}}
         size_bytes: {type: integer}
         class: {$ref: "#/components/schemas/VolumeClass"}
         replicas: {type: integer}

@@ -44,16 +44,12 @@ Result<ApiClientOptions> ResolveLocalCluster(const ClientOptions& options) {
 }
 
 Result<ApiClientOptions> ResolveRemoteCluster(const ClientOptions& options) {
-  ApiClientOptions client = {
-      .endpoints = absl::StrSplit(ResolveOption(options.endpoints, "SPINDOWN_ENDPOINT"), ',',
-                                  absl::SkipEmpty()),
-      .token = ResolveOption("", "SPINDOWN_TOKEN")};
+  ApiClientOptions client = {.endpoints = absl::StrSplit(options.endpoints, ',', absl::SkipEmpty()),
+                             .token = ResolveOption("", "SPINDOWN_TOKEN")};
   if (client.endpoints.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "--dir or --endpoint is required");
   }
-  SPINDOWN_RETURN_IF_ERROR(LoadCredentials(ResolveOption(options.token_file, "SPINDOWN_TOKEN_FILE"),
-                                           ResolveOption(options.ca_file, "SPINDOWN_CA_FILE"),
-                                           client));
+  SPINDOWN_RETURN_IF_ERROR(LoadCredentials(options.token_file, options.ca_file, client));
   for (std::string& endpoint : client.endpoints) {
     if (endpoint.ends_with('/')) endpoint.pop_back();
     SPINDOWN_RETURN_IF_ERROR(CheckOriginIsSecure(endpoint));
@@ -95,9 +91,19 @@ void ClientOptions::AddTo(Command command) {
   command.AddFlag("--json", should_print_json, "Print JSON.").MarkAsClientOption();
 }
 
+ClientOptions ClientOptions::ResolveEnvironment() const {
+  ClientOptions resolved = *this;
+  if (!is_remote()) return resolved;
+  resolved.endpoints = ResolveOption(endpoints, "SPINDOWN_ENDPOINT");
+  resolved.token_file = ResolveOption(token_file, "SPINDOWN_TOKEN_FILE");
+  resolved.ca_file = ResolveOption(ca_file, "SPINDOWN_CA_FILE");
+  return resolved;
+}
+
 Result<std::unique_ptr<ApiClient>> ClientOptions::Connect() const {
-  SPINDOWN_ASSIGN_OR_RETURN(ApiClientOptions options,
-                            is_remote() ? ResolveRemoteCluster(*this) : ResolveLocalCluster(*this));
+  SPINDOWN_ASSIGN_OR_RETURN(
+      ApiClientOptions options,
+      is_remote() ? ResolveRemoteCluster(ResolveEnvironment()) : ResolveLocalCluster(*this));
   return std::make_unique<ApiClient>(std::move(options));
 }
 
@@ -120,8 +126,9 @@ Result<ApiJson> ClientOptions::FetchPages(const std::string& path, const std::st
   ApiJson elements = ApiJson::array();
   for (ApiJson after = 0; !after.is_null(); is_cached = true) {
     SPINDOWN_ASSIGN_OR_RETURN(
-        ApiJson page, client->Call({.target = fmt::format("{}?limit={}&after={}&cached={}", path,
-                                                          kPageSize, after.dump(), is_cached)}));
+        ApiJson page, client->Call({.target = fmt::format("{}{}limit={}&after={}&cached={}", path,
+                                                          path.contains('?') ? '&' : '?', kPageSize,
+                                                          after.dump(), is_cached)}));
     for (ApiJson& element : page.at(field)) elements.push_back(std::move(element));
     after = page.value("next_after", ApiJson());
   }

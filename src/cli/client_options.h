@@ -24,12 +24,14 @@ struct ClientOptions {
   void AddTo(Command command);
   bool is_remote() const { return !endpoints.empty() || directory.empty(); }
 
+  // Returns these options with the endpoints and files that the environment supplies.
+  ClientOptions ResolveEnvironment() const;
   Result<std::unique_ptr<ApiClient>> Connect() const;
   Result<ApiJson> Call(const ApiRequest& request) const;
   // Prints `response` as JSON with --json, and through `print` otherwise.
   void Print(const ApiJson& response, const ResponsePrinter& print) const;
   Result<> CallAndPrint(const ApiRequest& request, const ResponsePrinter& print) const;
-  // Concatenates the array `field` of all pages of `path`.
+  // Concatenates the array `field` of all pages of `path`, which may have a query.
   Result<ApiJson> FetchPages(const std::string& path, const std::string& field,
                              bool is_cached = false) const;
 };

@@ -13,6 +13,7 @@ constexpr Duration kPollInterval = 200ms;
 
 struct CreateOptions : ClientOptions {
   std::vector<std::string> names;
+  std::optional<uint32_t> wait_seconds;
 };
 
 struct SnapshotOptions : ClientOptions {
@@ -21,12 +22,13 @@ struct SnapshotOptions : ClientOptions {
 
 Result<> CreateSnapshots(const CreateOptions& options) {
   for (const std::string& name : options.names) SPINDOWN_RETURN_IF_ERROR(SnapshotName::Parse(name));
-  return options.CallAndPrint(MakeSnapshotCreationRequest(options.names),
-                              [](const ApiJson& response) {
-                                for (const ApiJson& snapshot : response.at("snapshots")) {
-                                  fmt::print("{}\n", FormatValue(snapshot.at("nbd_uri")));
-                                }
-                              });
+  ApiRequest request = MakeSnapshotCreationRequest(options.names);
+  if (options.wait_seconds) request.body["wait_seconds"] = *options.wait_seconds;
+  return options.CallAndPrint(request, [](const ApiJson& response) {
+    for (const ApiJson& snapshot : response.at("snapshots")) {
+      fmt::print("{}\n", FormatValue(snapshot.at("nbd_uri")));
+    }
+  });
 }
 
 Result<> ListSnapshots(const SnapshotOptions& options) {
@@ -81,6 +83,12 @@ void AddSnapshotCommand(Command root) {
       "Take crash-consistent snapshots at one instant, and print their read-only NBD URIs.");
   create.AddOption("SNAPSHOT", create_options.names, "VOLUME@NAME, for up to 32 volumes.")
       .Require();
+  create
+      .AddOption("--wait", create_options.wait_seconds,
+                 "Wait this long for the copy of each unfinished clone, or for a revert, and then "
+                 "take the snapshots.")
+      .SetValueName("SECONDS")
+      .RequireRange(1, 3000);
   auto [list, list_options] =
       AddClientCommand(group, "list", ListSnapshots, "List snapshots, oldest first.");
   list.AddOption("VOLUME", list_options.name, "Only those of this volume.").RequirePathSegment();

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/result_macros.h"
 #include "base/text.h"
 #include "cli/client_commands.h"
@@ -21,7 +23,42 @@ struct VolumeOptions : ClientOptions, VolumeCreationArguments {
   std::string snapshot_name;
   std::optional<uint32_t> iops;
   std::optional<std::string> bandwidth;
+  std::string new_name;
+  std::vector<std::string> labels;
+  std::vector<std::string> removed_label_keys;
+  std::string idempotency_key;
 };
+
+std::string FormatLabels(const ApiJson& labels) {
+  ApiJson terms = ApiJson::array();
+  for (const auto& [key, value] : labels.items()) {
+    terms.push_back(key + "=" + value.get<std::string>());
+  }
+  return FormatValue(terms);
+}
+
+Result<> AddLabelsToRequest(const VolumeOptions& options, ApiRequest& request) {
+  for (const std::string& key : options.removed_label_keys) request.body["labels"][key] = nullptr;
+  for (const std::string& label : options.labels) {
+    const size_t separator_index = label.find('=');
+    if (separator_index == std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument, "invalid label {:?}: expected KEY=VALUE",
+                       label);
+    }
+    request.body["labels"][label.substr(0, separator_index)] = label.substr(separator_index + 1);
+  }
+  return {};
+}
+
+// Adds the options that `create` and `clone` share.
+Result<ApiRequest> CompleteCreationRequest(const VolumeOptions& options, ApiRequest request) {
+  SPINDOWN_RETURN_IF_ERROR(AddLabelsToRequest(options, request));
+  if (!options.idempotency_key.empty()) {
+    request.body["idempotency_key"] = options.idempotency_key;
+    request.is_idempotent = true;
+  }
+  return request;
+}
 
 void PrintVolume(const ApiJson& volume) {
   fmt::print("{}",
@@ -47,7 +84,8 @@ void PrintVolume(const ApiJson& volume) {
                                    {"Waits for", "blocked_reason"},
                                    {"IOPS limit", "iops_limit"},
                                    {"Bandwidth limit", "bandwidth_limit_bytes", FormatSizeValue},
-                                   {"TLS clients", "allowed_clients"}}));
+                                   {"TLS clients", "allowed_clients"},
+                                   {"Labels", "labels", FormatLabels}}));
 }
 
 void PrintVolumeWithConnections(const ApiJson& volume) {
@@ -91,25 +129,34 @@ void PrintExplanation(const ApiJson& explanation) {
 
 Result<> CreateVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const uint64_t size, ParseSize(options.size));
-  return options.CallAndPrint(
-      MakeVolumeCreationRequest(options.name, size, options), [](const ApiJson& volume) {
-        if (volume.at("replicas") > 2) {
-          fmt::print(stderr,
-                     "Note: a write has two copies in the logs until reclaim has written it to the "
-                     "{} homes, which can take hours.\n",
-                     FormatValue(volume.at("replicas")));
-        }
-        PrintUri(volume);
-      });
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const ApiRequest request,
+      CompleteCreationRequest(options, MakeVolumeCreationRequest(options.name, size, options)));
+  return options.CallAndPrint(request, [](const ApiJson& volume) {
+    if (volume.at("replicas") > 2) {
+      fmt::print(stderr,
+                 "Note: a write has two copies in the logs until reclaim has written it to the "
+                 "{} homes, which can take hours.\n",
+                 FormatValue(volume.at("replicas")));
+    }
+    PrintUri(volume);
+  });
 }
 
 Result<> CloneVolume(const VolumeOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const SnapshotName origin, SnapshotName::Parse(options.snapshot_name));
-  return options.CallAndPrint(MakeCloneRequest(origin, options.name), PrintUri);
+  SPINDOWN_ASSIGN_OR_RETURN(
+      const ApiRequest request,
+      CompleteCreationRequest(options, MakeCloneRequest(origin, options.name)));
+  return options.CallAndPrint(request, PrintUri);
 }
 
-Result<> ListVolumes(const ClientOptions& options) {
-  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, options.FetchPages("/v1/volumes", "volumes"));
+Result<> ListVolumes(const VolumeOptions& options) {
+  std::string path = "/v1/volumes";
+  if (!options.labels.empty()) {
+    path += "?labels=" + EncodeUrlComponent(fmt::format("{}", fmt::join(options.labels, ",")));
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(const ApiJson response, options.FetchPages(path, "volumes"));
   options.Print(response, PrintVolumeTable);
   return {};
 }
@@ -143,6 +190,19 @@ Result<> SetVolumeLimit(const VolumeOptions& options) {
     SPINDOWN_ASSIGN_OR_RETURN(bandwidth, ParseSize(*options.bandwidth));
   }
   return options.CallAndPrint(MakeLimitRequest(options.name, options.iops, bandwidth), PrintVolume);
+}
+
+Result<> LabelVolume(const VolumeOptions& options) {
+  ApiRequest request{"PATCH", GetVolumeTarget(options.name)};
+  SPINDOWN_RETURN_IF_ERROR(AddLabelsToRequest(options, request));
+  if (request.body.is_null()) {
+    return MakeError(ErrorCode::kInvalidArgument, "a label or --remove is required");
+  }
+  return options.CallAndPrint(request, PrintVolume);
+}
+
+Result<> RenameVolume(const VolumeOptions& options) {
+  return options.CallAndPrint(MakeRenameRequest(options.name, options.new_name), PrintUri);
 }
 
 Result<> DeleteVolume(const VolumeOptions& options) {
@@ -195,6 +255,17 @@ Option AddClassOption(ClientCommand<VolumeOptions> added, const std::string& nam
       .RequireChoice({kClassNames.begin(), kClassNames.end()});
 }
 
+void AddCreationOptions(ClientCommand<VolumeOptions> added) {
+  added.command.AddOption("--label", added.options.labels, "A label of the new volume. Repeatable.")
+      .SetValueName("KEY=VALUE")
+      .RequireSingleValue();
+  added.command
+      .AddOption("--idempotency-key", added.options.idempotency_key,
+                 "Also succeed if an earlier command with this key has created the volume, and "
+                 "retry after a change of the leader.")
+      .SetValueName("KEY");
+}
+
 void AddClientArgument(ClientCommand<VolumeOptions> added) {
   added.command.AddOption("CLIENT", added.options.client_name, "Common name of its certificate.")
       .RequirePathSegment()
@@ -218,12 +289,18 @@ void AddVolumeCommand(Command root) {
                          "Allocate every extent, so that every read reaches a disk.");
   create.command.AddFlag("--no-wait", create.options.should_return_immediately,
                          "Return before the volume's disks have spun up.");
+  AddCreationOptions(create);
   auto clone = AddClientCommand(group, "clone", CloneVolume,
                                 "Create a writable volume from a snapshot, and print its NBD URI.");
   clone.command.AddOption("SNAPSHOT", clone.options.snapshot_name, "VOLUME@NAME.").Require();
   clone.command.AddOption("NEW_NAME", clone.options.name, "Name of the new volume.").Require();
+  AddCreationOptions(clone);
 
-  AddClientCommand(group, "list", ListVolumes, "List the volumes.");
+  auto list = AddClientCommand(group, "list", ListVolumes, "List the volumes.");
+  list.command
+      .AddOption("--label", list.options.labels, "Only the volumes with this label. Repeatable.")
+      .SetValueName("KEY[=VALUE]")
+      .RequireSingleValue();
   AddNamedCommand(group, "show", ShowVolume, "Show a volume.");
   AddNamedCommand(group, "explain", ExplainVolume,
                   "Show why a volume is awake or asleep, and what it costs.");
@@ -236,6 +313,16 @@ void AddVolumeCommand(Command root) {
   limit.command.AddOption("--iops", limit.options.iops, "Requests per second.").SetValueName("N");
   limit.command.AddOption("--bandwidth", limit.options.bandwidth, "Bytes per second, such as 50M.")
       .SetValueName("SIZE");
+  auto label = AddNamedCommand(group, "label", LabelVolume, "Set or remove labels of a volume.");
+  label.command.AddOption("LABEL", label.options.labels, "KEY=VALUE.");
+  label.command
+      .AddOption("--remove", label.options.removed_label_keys, "A label to remove. Repeatable.")
+      .SetValueName("KEY")
+      .RequireSingleValue();
+  auto rename = AddNamedCommand(
+      group, "rename", RenameVolume,
+      "Rename a volume that has no client, and print its new NBD URI. No earlier URI works.");
+  rename.command.AddOption("NEW_NAME", rename.options.new_name, "Its new name.").Require();
   auto deletion =
       AddNamedCommand(group, "delete", DeleteVolume,
                       "Delete a volume and its data, unless it has a client or a snapshot.");

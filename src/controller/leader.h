@@ -96,6 +96,8 @@ class Leader {
   Future<Result<>> DeleteVolume(VolumeId volume, bool is_forced = false);
   // Changes the export name. Completes when no write of an earlier client can take effect any more.
   Future<Result<>> FenceVolume(VolumeId volume);
+  // Also fences the volume. Fails with kConflict while a client is connected.
+  Future<Result<>> RenameVolume(VolumeId volume, std::string name);
   // Fails within a second if the metadata store is unreachable.
   Future<Result<VolumeConnectionList>> ListConnections(VolumeId volume);
   // Lets the volume recover without its lost log records, and completes when it serves. After a
@@ -112,7 +114,10 @@ class Leader {
   // ended.
   Future<Result<>> StartRevert(SnapshotName name);
   // Completes when the clone serves requests.
-  Future<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name);
+  Future<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name,
+                                         CloneOptions options = {});
+  // Completes when no copy from a clone's origin and no revert prevents a snapshot of the volume.
+  Future<Result<>> WaitForCopy(VolumeId volume, Duration timeout);
 
   // See UnlistedService.
   Future<Result<>> AdoptUnlistedVolume(AdoptionRequest request);

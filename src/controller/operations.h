@@ -3,6 +3,7 @@
 // Parameters and results of the operations of a Leader.
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,6 +19,9 @@ namespace spindown {
 using CancellationCheck = std::function<bool()>;
 inline bool IsNeverCancelled() { return false; }
 
+// By key. An unset value removes the label.
+using LabelChanges = std::map<std::string, std::optional<std::string>>;
+
 struct VolumeSpecification {
   std::string name;
   uint64_t size = 0;
@@ -28,6 +32,16 @@ struct VolumeSpecification {
   bool should_wait_until_awake = false;
   std::optional<CloneOrigin> clone_origin;
   bool is_restoring = false;
+  LabelChanges labels;
+  std::string idempotency_key;  // See VolumeRecord.
+};
+
+// A clone inherits the unset fields from its origin.
+struct CloneOptions {
+  std::optional<VolumeClass> volume_class;
+  std::optional<uint32_t> replica_count;
+  LabelChanges labels;
+  std::string idempotency_key;
 };
 
 // Unset fields keep their values.
@@ -39,6 +53,7 @@ struct VolumeUpdate {
   std::optional<uint64_t> iops_limit;
   std::optional<uint64_t> bandwidth_limit;
   std::optional<bool> is_restoring;
+  LabelChanges labels;
 };
 
 enum class NodeAction : uint8_t {

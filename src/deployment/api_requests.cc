@@ -68,6 +68,13 @@ ApiRequest MakeFenceRequest(const std::string& volume_name) {
   return {"POST", GetVolumeTarget(volume_name) + "/fence"};
 }
 
+ApiRequest MakeRenameRequest(const std::string& volume_name, const std::string& new_name) {
+  return {.method = "POST",
+          .target = GetVolumeTarget(volume_name) + "/rename",
+          .body = {{"name", new_name}},
+          .is_idempotent = false};
+}
+
 ApiRequest MakeSleepRequest(const std::string& volume_name) {
   return {"POST", GetVolumeTarget(volume_name) + "/sleep"};
 }

@@ -31,6 +31,7 @@ ApiRequest MakeClassChangeRequest(const std::string& volume_name, const std::str
 ApiRequest MakeLimitRequest(const std::string& volume_name, std::optional<uint64_t> iops,
                             std::optional<uint64_t> bandwidth);
 ApiRequest MakeFenceRequest(const std::string& volume_name);
+ApiRequest MakeRenameRequest(const std::string& volume_name, const std::string& new_name);
 ApiRequest MakeSleepRequest(const std::string& volume_name);
 ApiRequest MakeWakeRequest(const std::string& volume_name);
 ApiRequest MakeLossAcceptanceRequest(const std::string& volume_name, bool allows_stale_reads,

@@ -111,7 +111,8 @@ Task<Result<std::unique_ptr<VolumeConnection>>> OpenSnapshot(MetadataStore& meta
   if (!stored) co_return ForwardError(stored);
   const VolumeRecord& record = stored->record;
   const Snapshot* const snapshot = record.FindSnapshot(name.snapshot_name);
-  if (snapshot == nullptr ||
+  // The session can result from a lookup that preceded a rename.
+  if (snapshot == nullptr || record.name != name.volume_name ||
       (name.token != 0 && name.token != GetIdentityToken(record, *snapshot))) {
     co_return MakeError(ErrorCode::kNotFound, R"(snapshot "{}" does not exist)", name.Format());
   }

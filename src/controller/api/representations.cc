@@ -112,9 +112,13 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
   for (const DiskId disk : status.home_disks) home_nodes.insert(disk.node);
   // The field is never null, so a volume before its first epoch names a node with a home.
   const NodeId manager = volume.epoch.manager != 0 ? volume.epoch.manager : *home_nodes.begin();
+  ApiJson labels = ApiJson::object();
+  for (const VolumeLabel& label : record.labels) labels[label.key] = label.value;
   return {
       {"name", record.name},
       {"id", record.id},
+      {"serial", fmt::format("{:016x}", GetIdentityToken(record))},
+      {"labels", std::move(labels)},
       {"size_bytes", record.size},
       {"class", FormatEnum(record.volume_class)},
       {"replicas", record.replica_count},

@@ -53,6 +53,16 @@ Result<> BodyReader::Convert(const nlohmann::json& field, std::string& value) {
   return AssignIf(field.is_string(), field, value, "a string");
 }
 
+Result<> BodyReader::Convert(const nlohmann::json& field,
+                             std::map<std::string, std::optional<std::string>>& values) {
+  if (!field.is_object()) return MakeError(ErrorCode::kInvalidArgument, "expected an object");
+  for (const auto& [key, member] : field.items()) {
+    std::optional<std::string>& value = values[key];
+    if (!member.is_null()) SPINDOWN_RETURN_IF_ERROR(Convert(member, value));
+  }
+  return {};
+}
+
 Result<> BodyReader::Convert(const nlohmann::json& field, VolumeClass& value) {
   std::string name;
   SPINDOWN_RETURN_IF_ERROR(Convert(field, name));

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -51,6 +52,10 @@ class BodyReader {
   static Result<> Convert(const nlohmann::json& field, std::optional<T>& value) {
     return Convert(field, value.emplace());
   }
+
+  // A null member yields an unset value.
+  static Result<> Convert(const nlohmann::json& field,
+                          std::map<std::string, std::optional<std::string>>& values);
 
   template <typename T>
   static Result<> Convert(const nlohmann::json& field, std::vector<T>& values) {

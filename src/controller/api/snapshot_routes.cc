@@ -44,31 +44,60 @@ Result<ApiJson> ViewSnapshots(const Leader& leader, const ApiCall& call) {
   return ApiJson{{"snapshots", std::move(snapshots)}};
 }
 
-Result<std::vector<SnapshotName>> ReadSnapshotNames(const ApiCall& call) {
+struct CutRequest {
+  std::vector<SnapshotName> names;
+  std::optional<Duration> copy_timeout;  // For each volume.
+};
+
+Result<CutRequest> ReadCutRequest(const ApiCall& call) {
+  CutRequest request;
   std::vector<std::string> texts;
   BodyReader reader(call.body);
   reader.ReadRequired("snapshots", texts);
+  reader.ReadOptional("wait_seconds", request.copy_timeout);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());
-  std::vector<SnapshotName> names;
   for (const std::string& text : texts) {
-    SPINDOWN_ASSIGN_OR_RETURN(names.emplace_back(), SnapshotName::Parse(text));
+    SPINDOWN_ASSIGN_OR_RETURN(request.names.emplace_back(), SnapshotName::Parse(text));
   }
-  return names;
-}
-
-Result<Future<Result<>>> CreateSnapshots(Leader& leader, const ApiCall& call) {
-  SPINDOWN_ASSIGN_OR_RETURN(std::vector<SnapshotName> names, ReadSnapshotNames(call));
-  return leader.CreateSnapshots(std::move(names));
+  return request;
 }
 
 Result<ApiJson> ViewCreatedSnapshots(const Leader& leader, const ApiCall& call) {
-  SPINDOWN_ASSIGN_OR_RETURN(const std::vector<SnapshotName> names, ReadSnapshotNames(call));
+  SPINDOWN_ASSIGN_OR_RETURN(const CutRequest request, ReadCutRequest(call));
   ApiJson snapshots = ApiJson::array();
-  for (const SnapshotName& name : names) {
+  for (const SnapshotName& name : request.names) {
     SPINDOWN_ASSIGN_OR_RETURN(const SnapshotEntry entry, FindSnapshot(leader.cluster(), name));
     snapshots.push_back(DescribeSnapshot(leader, entry));
   }
   return ApiJson{{"snapshots", std::move(snapshots)}};
+}
+
+Task<Result<>> WaitForCopies(const ApiCall& call, const CutRequest& request) {
+  if (!request.copy_timeout) co_return {};
+  for (const SnapshotName& name : request.names) {
+    const Result<Leader*> leader = call.GetLeader();
+    if (!leader) co_return ForwardError(leader);
+    const auto volume = FindVolumeByName((*leader)->cluster(), name.volume_name);
+    if (!volume) co_return ForwardError(volume);
+    const Result<> copied = co_await (*leader)->WaitForCopy((*volume)->id(), *request.copy_timeout);
+    if (!copied) co_return copied;
+    if (call.is_cancelled()) {
+      co_return MakeError(ErrorCode::kConflict, "the client has closed its connection");
+    }
+  }
+  co_return {};
+}
+
+Task<Result<HttpResponse>> CreateSnapshots(const ApiCall& call) {
+  const Result<CutRequest> request = ReadCutRequest(call);
+  if (!request) co_return ForwardError(request);
+  const Result<> copied = co_await WaitForCopies(call, *request);
+  if (!copied) co_return ForwardError(copied);
+  const Result<Leader*> leader = call.GetLeader();
+  if (!leader) co_return ForwardError(leader);
+  const Result<> created = co_await (*leader)->CreateSnapshots(request->names);
+  if (!created) co_return ForwardError(created);
+  co_return RenderView(call, ViewCreatedSnapshots);
 }
 
 Result<Future<Result<>>> DeleteSnapshot(Leader& leader, const ApiCall& call) {
@@ -81,11 +110,16 @@ Result<Future<Result<>>> StartRevert(Leader& leader, const ApiCall& call) {
 
 Task<Result<HttpResponse>> CloneSnapshot(const ApiCall& call) {
   std::string clone_name;
+  CloneOptions options;
   BodyReader reader(call.body);
   reader.ReadRequired("name", clone_name);
+  reader.ReadOptional("class", options.volume_class);
+  reader.ReadOptional("replicas", options.replica_count);
+  reader.ReadOptional("labels", options.labels);
+  reader.ReadOptional("idempotency_key", options.idempotency_key);
   if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
   const Result<VolumeId> id =
-      co_await call.controller.leader()->CloneSnapshot(GetSnapshotName(call), clone_name);
+      co_await call.controller.leader()->CloneSnapshot(GetSnapshotName(call), clone_name, options);
   if (!id) co_return ForwardError(id);
   const Result<Leader*> leader = call.GetLeader();
   if (!leader) co_return ForwardError(leader);
@@ -116,8 +150,7 @@ using enum ApiRole;
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/snapshots", kReadOnly, ListAllSnapshots},
-    AcceptBody({"POST", "/v1/snapshots", kAdministrator,
-                ServeCommand<CreateSnapshots, ViewCreatedSnapshots>}),
+    AcceptBody({"POST", "/v1/snapshots", kAdministrator, CreateSnapshots}),
     {"GET", "/v1/volumes/{name}/runs", kReadOnly, ServeView<ViewRuns>},
     {"GET", "/v1/volumes/{name}/snapshots", kReadOnly, ServeView<ViewSnapshots>},
     {"DELETE", "/v1/volumes/{name}/snapshots/{snapshot}", kAdministrator,

@@ -11,6 +11,7 @@
 #include "controller/api/route.h"
 #include "controller/api/volume_scan.h"
 #include "controller/state/disk_power.h"
+#include "controller/volumes/volume_labels.h"
 #include "controller/volumes/volume_wait.h"
 
 namespace spindown {
@@ -29,9 +30,12 @@ Task<Result<HttpResponse>> ListVolumes(const ApiCall& call) {
   const auto filter = call.target.query.find("name_contains");
   const std::string part =
       filter == call.target.query.end() ? "" : absl::AsciiStrToLower(filter->second);
+  const auto label_filter = call.target.query.find("labels");
+  const std::string selector = label_filter == call.target.query.end() ? "" : label_filter->second;
   co_return co_await ServePage(
       call, "volumes", [&](const Leader& leader, const VolumeEntry& volume, JsonArrayText& page) {
-        if (absl::StrContains(absl::AsciiStrToLower(volume.record().name), part)) {
+        if (absl::StrContains(absl::AsciiStrToLower(volume.record().name), part) &&
+            MatchesLabelSelector(volume.record().labels, selector)) {
           page.Append(DescribeVolume(leader, volume));
         }
       });
@@ -40,6 +44,15 @@ Task<Result<HttpResponse>> ListVolumes(const ApiCall& call) {
 Result<ApiJson> ViewVolume(const Leader& leader, const ApiCall& call) {
   SPINDOWN_ASSIGN_OR_RETURN(const VolumeEntry* const volume, GetVolume(leader, call));
   return DescribeVolume(leader, *volume);
+}
+
+// For a name that is not in the path of `call`.
+Result<HttpResponse> RenderNamedVolume(const ApiCall& call, const std::string& name) {
+  return RenderView({.controller = call.controller,
+                     .etcd_health = call.etcd_health,
+                     .summary_cache = call.summary_cache,
+                     .parameters = {name}},
+                    ViewVolume);
 }
 
 ApiJson DescribeConnections(const GatewayRegistry& gateways, const VolumeConnectionList& list) {
@@ -164,15 +177,13 @@ Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {
   reader.ReadOptional("replicas", specification.replica_count);
   reader.ReadOptional("preallocate", specification.is_preallocated);
   reader.ReadOptional("is_restoring", specification.is_restoring);
+  reader.ReadOptional("labels", specification.labels);
+  reader.ReadOptional("idempotency_key", specification.idempotency_key);
   reader.ReadOptional("wait_until_awake", specification.should_wait_until_awake);
   if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
   const Result<VolumeId> id = co_await call.controller.leader()->CreateVolume(specification);
   if (!id) co_return ForwardError(id);
-  co_return RenderView({.controller = call.controller,
-                        .etcd_health = call.etcd_health,
-                        .summary_cache = call.summary_cache,
-                        .parameters = {specification.name}},
-                       ViewVolume);
+  co_return RenderNamedVolume(call, specification.name);
 }
 
 Result<Future<Result<>>> UpdateVolume(Leader& leader, const ApiCall& call, VolumeUpdate update) {
@@ -186,6 +197,7 @@ Result<Future<Result<>>> PatchVolume(Leader& leader, const ApiCall& call) {
   reader.ReadOptional("size_bytes", update.size);
   reader.ReadOptional("class", update.volume_class);
   reader.ReadOptional("is_restoring", update.is_restoring);
+  reader.ReadOptional("labels", update.labels);
   reader.ReadOptional("iops_limit", update.iops_limit);
   reader.ReadOptional("bandwidth_limit_bytes", update.bandwidth_limit);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());
@@ -219,6 +231,18 @@ Result<Future<Result<>>> FenceVolume(Leader& leader, const ApiCall& call) {
   return leader.FenceVolume(volume->id());
 }
 
+Task<Result<HttpResponse>> RenameVolume(const ApiCall& call) {
+  std::string name;
+  BodyReader reader(call.body);
+  reader.ReadRequired("name", name);
+  if (const Result<> valid = reader.Finish(); !valid) co_return ForwardError(valid);
+  const Result<const VolumeEntry*> volume = GetVolume(*call.controller.leader(), call);
+  if (!volume) co_return ForwardError(volume);
+  const Result<> renamed = co_await call.controller.leader()->RenameVolume((*volume)->id(), name);
+  if (!renamed) co_return ForwardError(renamed);
+  co_return RenderNamedVolume(call, name);
+}
+
 Result<Future<Result<>>> AcceptLoss(Leader& leader, const ApiCall& call) {
   bool allows_stale_reads = false;
   bool discards_snapshots = false;
@@ -250,6 +274,7 @@ constexpr auto kRoutes = std::to_array<Route>({
         {"PATCH", "/v1/volumes/{name}", kAdministrator, ServeCommand<PatchVolume, ViewVolume>}),
     {"DELETE", "/v1/volumes/{name}", kAdministrator, ServeCommand<DeleteVolume>},
     {"POST", "/v1/volumes/{name}/fence", kAdministrator, ServeCommand<FenceVolume, ViewVolume>},
+    AcceptBody({"POST", "/v1/volumes/{name}/rename", kAdministrator, RenameVolume}),
     {"POST", "/v1/volumes/{name}/sleep", kAdministrator,
      ServeCommand<SetSleeping<true>, ViewVolume>},
     {"POST", "/v1/volumes/{name}/wake", kAdministrator,

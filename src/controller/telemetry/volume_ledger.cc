@@ -100,7 +100,7 @@ Task<Result<>> VolumeLedger::AddAndSave(std::map<NodeId, std::vector<Energy>> di
   for (auto entry = cluster_.volumes().begin(); entry != cluster_.volumes().end();) {
     const VolumeId id = entry->first;
     const VolumeRecord& record = entry->second.record();
-    if (!names_.contains(id)) AddName(id, record.name);
+    if (names_[id].name != record.name) AddName(id, record.name);
     Energy& energy = accounts_[id];
     for (const auto& [disk, share] : GetDiskShares(cluster_, record)) {
       const std::vector<Energy>& disks = disk_energies[disk.node];

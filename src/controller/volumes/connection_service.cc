@@ -30,13 +30,33 @@ bool MayReopenByName(const ConnectionListRecord& list) {
 Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
   const Result<uint64_t> token = co_await ReplaceFenceToken(id);
   if (!token) co_return ForwardError(token);
+  co_return co_await ConfirmFence(id, *token);
+}
+
+Task<Result<>> ConnectionService::RenameVolume(VolumeId id, std::string name) {
+  const Result<> stored =
+      co_await RunWithoutClients(id, "`volume fence`", [&](Transaction::Comparison is_unused) {
+        return volumes_.StoreRename(id, name, std::move(is_unused));
+      });
+  if (!stored) co_return stored;
+  const Result<VolumeEntry*> volume = FindVolumeById(cluster_, id);
+  if (!volume) co_return ForwardError(volume);
+  const Result<> confirmed = co_await ConfirmFence(id, (*volume)->record().fence_token);
+  if (!HasError(confirmed, ErrorCode::kTimeout)) co_return confirmed;
+  co_return MakeError(ErrorCode::kTimeout,
+                      "the name {} is stored, but no manager has confirmed it; `volume show` has "
+                      "the new URI once the volume serves",
+                      name);
+}
+
+Task<Result<>> ConnectionService::ConfirmFence(VolumeId id, uint64_t token) {
   const TimePoint deadline = environment_.GetTime() + GetWakeTimeout(environment_);
   for (bool is_confirmed = false;;) {
     const Result<VolumeEntry*> found = FindVolumeById(cluster_, id);
     if (!found) co_return ForwardError(found);
     const VolumeEntry& volume = **found;
     // Two commands must never report the same export name.
-    if (volume.record().fence_token != *token) {
+    if (volume.record().fence_token != token) {
       co_return MakeError(ErrorCode::kConflict, "a later command has fenced volume {} again",
                           volume.record().name);
     }
@@ -50,7 +70,7 @@ Task<Result<>> ConnectionService::FenceVolume(VolumeId id) {
     if (cluster_.IsServing(volume)) {
       Network& network = environment_.network();
       const PeerId manager = network.ResolvePeer(volume.epoch.manager_address);
-      const FenceVolumeRequest request{id, volume.epoch.epoch, *token};
+      const FenceVolumeRequest request{id, volume.epoch.epoch, token};
       is_confirmed =
           (co_await CallPeer(network, manager, request, kFenceAttemptTimeout)).has_value();
     }

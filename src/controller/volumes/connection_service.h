@@ -28,6 +28,7 @@ class ConnectionService {
         volumes_(volumes) {}
 
   Task<Result<>> FenceVolume(VolumeId id);
+  Task<Result<>> RenameVolume(VolumeId id, std::string name);
   Task<Result<VolumeConnectionList>> ListConnections(VolumeId id);
   Task<Result<>> DeleteUnusedVolume(VolumeId id);
   Task<Result<>> ForceDeleteVolume(VolumeId id);
@@ -40,6 +41,8 @@ class ConnectionService {
 
  private:
   Task<Result<uint64_t>> ReplaceFenceToken(VolumeId id);
+  // Completes when the manager refuses every token but `token`, which is stored.
+  Task<Result<>> ConfirmFence(VolumeId id, uint64_t token);
   // Fails with kConflict if the list of connections changes, or `is_unchanged` does not hold.
   Task<Result<>> DeleteUnchangedVolume(VolumeId id,
                                        std::optional<Transaction::Comparison> is_unchanged,

@@ -238,6 +238,10 @@ Task<Result<>> SnapshotService::StoreRevertIntent(SnapshotName name,
   const VolumeLocks::Guard guard = co_await LockVolumesByName(cluster_, {name.volume_name});
   const Result<SnapshotEntry> found = FindIntactSnapshot(cluster_, name);
   if (!found) co_return ForwardError(found);
+  if (is_unused.key != MakeKey<ConnectionListRecord>(found->volume.id())) {
+    co_return MakeError(ErrorCode::kConflict, "another volume has taken the name {}",
+                        name.volume_name);
+  }
   VolumeRecord record = found->volume.record();
   record.revert_intent = {DrawId(environment_.random()), found->snapshot.version};
   const auto written =
@@ -247,7 +251,8 @@ Task<Result<>> SnapshotService::StoreRevertIntent(SnapshotName name,
   co_return {};
 }
 
-Task<Result<VolumeId>> SnapshotService::CloneSnapshot(SnapshotName name, std::string clone_name) {
+Task<Result<VolumeId>> SnapshotService::CloneSnapshot(SnapshotName name, std::string clone_name,
+                                                      CloneOptions options) {
   const Result<SnapshotEntry> found = FindIntactSnapshot(cluster_, name);
   if (!found) co_return ForwardError(found);
   const VolumeRecord& origin = found->volume.record();
@@ -255,9 +260,11 @@ Task<Result<VolumeId>> SnapshotService::CloneSnapshot(SnapshotName name, std::st
   const VolumeSpecification specification{
       .name = std::move(clone_name),
       .size = snapshot.size,
-      .volume_class = origin.volume_class,
-      .replica_count = origin.replica_count,
-      .clone_origin = CloneOrigin{origin.id, snapshot.version, snapshot.size}};
+      .volume_class = options.volume_class.value_or(origin.volume_class),
+      .replica_count = options.replica_count.value_or(origin.replica_count),
+      .clone_origin = CloneOrigin{origin.id, snapshot.version, snapshot.size},
+      .labels = std::move(options.labels),
+      .idempotency_key = std::move(options.idempotency_key)};
   co_return co_await volumes_.CreateVolume(specification);
 }
 

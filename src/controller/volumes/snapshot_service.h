@@ -29,7 +29,8 @@ class SnapshotService {
   Task<Result<>> CreateSnapshots(std::vector<SnapshotName> names);
   Task<Result<>> DeleteSnapshot(SnapshotName name);
   Task<Result<>> StartRevert(SnapshotName name);
-  Task<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name);
+  Task<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name,
+                                       CloneOptions options);
   void ApplyPlan();
 
  private:

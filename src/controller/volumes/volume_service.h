@@ -48,6 +48,9 @@ class VolumeService {
   // Fails with kConflict if the condition does not hold or, unless forced, the volume has a
   // snapshot.
   Task<Result<>> DeleteVolume(VolumeId id, DeletionOptions options);
+  // Stores the name with a new fence token, and fences the old name. Fails with kConflict if
+  // `condition` does not hold.
+  Task<Result<>> StoreRename(VolumeId id, std::string name, Transaction::Comparison condition);
   Task<Result<>> AcceptLoss(VolumeId id, CancellationCheck is_cancelled, bool discards_snapshots);
 
  private:
