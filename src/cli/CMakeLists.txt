@@ -16,6 +16,7 @@ spindown_add_module(cli DEPENDS
   spindown_replay
   spindown_scsi
   spindown_simulator
+  spindown_target
 )
 set_source_files_properties(command.cc PROPERTIES
                             COMPILE_DEFINITIONS SPINDOWN_VERSION="${PROJECT_VERSION}")

@@ -9,6 +9,7 @@ namespace spindown {
 void AddStatusCommand(Command root);
 void AddEventsCommand(Command root);
 void AddVolumeCommand(Command root);
+void AddExportCommands(Command volume_group);
 void AddSnapshotCommand(Command root);
 void AddBackupCommand(Command root);
 void AddNodeCommand(Command root);

@@ -348,6 +348,7 @@ void AddVolumeCommand(Command root) {
       AddNamedCommand(group, "grant", GrantAccess, "Allow a TLS client to open a volume."));
   AddClientArgument(
       AddNamedCommand(group, "revoke", RevokeAccess, "Withdraw a TLS client's access."));
+  AddExportCommands(group);
 }
 
 }  // namespace spindown

@@ -1,15 +1,20 @@
 """A QEMU guest with Debian's kernel, for tests that send commands to devices.
 
-The guest sees the host's files under a temporary overlay. It has no host device and no network.
+The guest sees the host's files under a temporary overlay. It has no host device, and its network
+reaches at most one other guest.
 """
 
+import fcntl
 import shlex
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness.commands import BINARY, REPOSITORY_ROOT, run_program
+from harness.waiting import wait_until
 
 # The default kernel of Debian 12 cannot inject errors into a single SCSI device.
 KERNEL_METAPACKAGE = "linux-image-6.12-amd64"
@@ -76,20 +81,47 @@ def build_initramfs(work_directory: Path, command: str) -> Path:
     return work_directory / "initramfs.cpio"
 
 
-def run_tests_in_guest(test_path: Path, work_directory: Path) -> None:
-    """Assert that pytest passes on test_path inside a guest."""
-    if not PACKAGE_DIRECTORY.exists():
-        unpack_packages(work_directory)
-    pytest = shlex.join([sys.executable, "-m", "pytest", "--color=no", "-x", str(test_path)])
-    command = f"{pytest}; echo guest_exit_code=$?; {shlex.quote(str(BUSYBOX))} poweroff -f"
+def build_qemu_command(work_directory: Path, command: str, link: str | None) -> list[str]:
+    """link has the options of a Unix socket, which connects the guest's eth0 to one other guest."""
+    PACKAGE_DIRECTORY.parent.mkdir(exist_ok=True)
+    with PACKAGE_DIRECTORY.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not PACKAGE_DIRECTORY.exists():
+            unpack_packages(work_directory)
+    command = f"{command}; echo guest_exit_code=$?; {shlex.quote(str(BUSYBOX))} poweroff -f"
     (kernel,) = PACKAGE_DIRECTORY.glob("boot/vmlinuz-*")
-    arguments = [
+    network = ["-nic", "none"]
+    if link:
+        network += ["-netdev", f"stream,id=link,addr.type=unix,{link}"]
+        network += ["-device", "virtio-net-pci,netdev=link,romfile="]
+    return [
         *"qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 3G -nodefaults -no-reboot".split(),
-        *"-nic none -display none -serial stdio".split(),
-        *("-kernel", kernel, "-initrd", build_initramfs(work_directory, command)),
+        *(*network, "-display", "none", "-serial", "stdio"),
+        *("-kernel", str(kernel), "-initrd", str(build_initramfs(work_directory, command))),
         *("-append", f"console=ttyS0 loglevel=1 panic=-1 mitigations=off {GUEST_MARKER}"),
         *("-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"),
     ]
+
+
+@contextmanager
+def run_peer_guest(command: str, work_directory: Path) -> Iterator[str]:
+    """Run command in a second guest, and yield the link for run_tests_in_guest."""
+    work_directory.mkdir()
+    socket_path = work_directory / "link"
+    arguments = build_qemu_command(work_directory, command, f"server=on,addr.path={socket_path}")
+    # One processor cannot trap on a stale int3.
+    with subprocess.Popen([*arguments, "-smp", "1"], stdin=subprocess.DEVNULL) as guest:
+        try:
+            wait_until(socket_path.exists, "the second guest listens")
+            yield f"server=off,addr.path={socket_path}"
+        finally:
+            guest.kill()
+
+
+def run_tests_in_guest(test_path: Path, work_directory: Path, link: str | None = None) -> None:
+    """Assert that pytest passes on test_path inside a guest."""
+    pytest = shlex.join([sys.executable, "-m", "pytest", "--color=no", "-x", str(test_path)])
+    arguments = build_qemu_command(work_directory, pytest, link)
     for _ in range(MAX_BOOT_COUNT):
         console = run_program(*arguments).stdout
         print(console)

@@ -1,0 +1,1 @@
+spindown_add_module(target DEPENDS spindown_deployment)
