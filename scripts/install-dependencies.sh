@@ -5,7 +5,8 @@ set -euo pipefail
 
 list_directory="$(dirname "$0")/../packaging/dependencies"
 # These packages start a system service. The project only uses their programs.
-declare -A package_services=([etcd-server]=etcd [postgresql-common]=postgresql [prometheus]=prometheus)
+declare -A package_services=([etcd-server]=etcd [open-iscsi]=iscsid [postgresql-common]=postgresql
+  [prometheus]=prometheus)
 
 run_as_root() {
   if [[ $EUID -eq 0 ]]; then "$@"; else sudo "$@"; fi

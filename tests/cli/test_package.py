@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout."""
 
 import gzip
+import sys
 
 from harness.commands import BINARY, run_program
 
@@ -18,6 +19,13 @@ def test_unpacked_package_runs_the_demo(tmp_path):
     assert (prefix / "share/bash-completion/completions/spindown").exists()
     man_page = gzip.decompress((prefix / "share/man/man1/spindown.1.gz").read_bytes())
     assert b"spindown volume create" in man_page
+
+    assert (prefix / "lib/systemd/system/spindown-exports.timer").exists()
+    driver_import = (
+        "from cinder import objects; objects.register_all(); import spindown_cinder.driver"
+    )
+    python_path = f"PYTHONPATH={prefix}/lib/python3/dist-packages"
+    run_program("env", python_path, sys.executable, "-c", driver_import)
 
     demo = [prefix / "bin/spindown-demo", "--binary", prefix / "bin/spindown"]
     output = run_program(*demo, "--night-seconds=2").stdout
