@@ -15,6 +15,7 @@ from typing import Any
 from cinder import exception, interface
 from cinder.common import constants
 from cinder.volume import configuration, driver, volume_types
+from oslo_concurrency import lockutils
 from oslo_config import cfg
 
 from spindown_cinder.api_client import ATTEMPT_TIMEOUT_SECONDS, ApiClient, ApiError, JsonObject
@@ -39,7 +40,7 @@ OPTIONS = [
     cfg.StrOpt("spindown_ca_file", help="Certificate of the cluster's authority."),
     cfg.StrOpt(
         "spindown_protocol",
-        default="nvme-tcp",
+        default="iscsi",
         choices=list(STORAGE_PROTOCOLS),
         help="How consumers attach volumes.",
     ),
@@ -199,6 +200,9 @@ class SpindownDriver(driver.VolumeDriver):
 
     @translate_errors()
     def delete_volume(self, volume: Any) -> None:
+        # A reset of the volume's state ends its attachments without a call of the driver.
+        with lockutils.lock(volume.name):
+            self._transport.release_volume(volume.name)
         target = get_volume_target(volume.name)
         with ignore_api_error("not_found"):
             # A crash of this service during create_cloned_volume leaves such a snapshot.
@@ -215,7 +219,8 @@ class SpindownDriver(driver.VolumeDriver):
     @translate_errors()
     def extend_volume(self, volume: Any, new_size: int) -> None:
         self._api.call("PATCH", get_volume_target(volume.name), {"size_bytes": new_size * GIB})
-        self._transport.apply_size(volume.name)
+        with lockutils.lock(volume.name):
+            self._transport.apply_size(volume.name)
 
     @translate_errors()
     def retype(self, context: Any, volume: Any, new_type: Any, diff: Any, host: Any) -> bool:
@@ -270,14 +275,15 @@ class SpindownDriver(driver.VolumeDriver):
         is_iscsi = self.configuration.spindown_protocol == "iscsi"
         secret = volume.provider_auth.split()[-1] if is_iscsi and volume.provider_auth else None
         client = connector[self._transport.connector_key]
-        return self._transport.add_client(volume.name, client, secret)
+        with lockutils.lock(volume.name):
+            return self._transport.add_client(volume.name, client, secret)
 
     @translate_errors()
     def terminate_connection(
         self, volume: Any, connector: JsonObject | None, force: bool = False, **options: Any
     ) -> None:
         key = self._transport.connector_key
-        with ignore_api_error("not_found"):
+        with lockutils.lock(volume.name), ignore_api_error("not_found"):
             if not connector:
                 self._transport.remove_all_clients(volume.name)
                 return

@@ -2,7 +2,6 @@
 
 import json
 import tempfile
-import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,7 +14,10 @@ CHAP_USER_NAME = "spindown"
 
 
 class Transport(ABC):
-    """Each method is idempotent. `client` is the value of `connector_key` in a connector."""
+    """Each method is idempotent. The calls for one volume must not overlap.
+
+    `client` is the value of `connector_key` in a connector.
+    """
 
     connector_key: str
 
@@ -30,6 +32,10 @@ class Transport(ABC):
     @abstractmethod
     def remove_all_clients(self, volume_name: str) -> None:
         """Afterwards no request of an earlier client takes effect."""
+
+    @abstractmethod
+    def release_volume(self, volume_name: str) -> None:
+        """Remove what this host has for the volume. It needs no cluster."""
 
     @abstractmethod
     def apply_size(self, volume_name: str) -> None:
@@ -67,6 +73,9 @@ class NbdTransport(Transport):
         for client in self._api.call("POST", f"/v1/volumes/{volume_name}/fence")["allowed_clients"]:
             self._api.call("DELETE", self._get_grant_target(volume_name, client))
 
+    def release_volume(self, volume_name: str) -> None:
+        """The gateways need no export."""
+
     def apply_size(self, volume_name: str) -> None:
         """An NBD connection keeps its size."""
 
@@ -93,7 +102,6 @@ class KernelTransport(Transport):
         self._api = api
         self._run_spindown = run_spindown
         self._options = options
-        self._lock = threading.Lock()  # From reading an export's initiators until they are stored.
 
     def add_client(self, volume_name: str, client: str, secret: str | None) -> JsonObject:
         options = self._options
@@ -101,7 +109,7 @@ class KernelTransport(Transport):
         if options.tls_directory:
             self._api.call("PUT", f"/v1/volumes/{volume_name}/clients/{options.tls_directory.name}")
             arguments.append(f"--tls-certificates={options.tls_directory}")
-        with self._lock, tempfile.NamedTemporaryFile("w") as secret_file:
+        with tempfile.NamedTemporaryFile("w") as secret_file:
             if secret:
                 print(secret, file=secret_file, flush=True)
                 arguments.append(f"--secret-file={secret_file.name}")
@@ -111,22 +119,25 @@ class KernelTransport(Transport):
         return describe_connection(export, client, secret)
 
     def remove_client(self, volume_name: str, client: str, is_forced: bool) -> None:
-        with self._lock:
-            if initiators := self._list_initiators(volume_name) - {client}:
-                # After a live migration the source has disconnected, and the guest must not stall.
-                arguments = [] if is_forced else ["--keep-connections"]
-                self._update_export(volume_name, initiators, *arguments)
-            else:
-                self._remove_export(volume_name)
+        if initiators := self._list_initiators(volume_name) - {client}:
+            # After a live migration the source has disconnected, and the guest must not stall.
+            arguments = [] if is_forced else ["--keep-connections"]
+            self._update_export(volume_name, initiators, *arguments)
+        else:
+            self.remove_all_clients(volume_name)
 
     def remove_all_clients(self, volume_name: str) -> None:
-        with self._lock:
-            self._remove_export(volume_name)
+        self.release_volume(volume_name)
+        # A gateway can still hold a write of the export.
+        self._api.call("POST", f"/v1/volumes/{volume_name}/fence")
+
+    def release_volume(self, volume_name: str) -> None:
+        if self._list_initiators(volume_name):
+            self._run_command("unexport", volume_name)
 
     def apply_size(self, volume_name: str) -> None:
-        with self._lock:
-            if initiators := self._list_initiators(volume_name):
-                self._update_export(volume_name, initiators)
+        if initiators := self._list_initiators(volume_name):
+            self._update_export(volume_name, initiators)
 
     def _run_command(self, *arguments: str) -> JsonObject:
         return dict(json.loads(self._run_spindown("volume", *arguments, "--json")))
@@ -145,12 +156,6 @@ class KernelTransport(Transport):
         return self._run_command(
             "export", volume_name, *allowed, *arguments, *self._options.arguments
         )
-
-    def _remove_export(self, volume_name: str) -> None:
-        if self._list_initiators(volume_name):
-            self._run_command("unexport", volume_name)
-        # A gateway can still hold a write of the export.
-        self._api.call("POST", f"/v1/volumes/{volume_name}/fence")
 
 
 def describe_connection(export: JsonObject, client: str, secret: str | None) -> JsonObject:

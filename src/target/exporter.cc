@@ -97,6 +97,11 @@ Result<> PrepareFence(const ExportRecord& record, const VolumeUri& uri) {
   return ConfigureStandby(record);
 }
 
+bool ChangesSource(const ExportRecord& stored, const ExportRecord& record) {
+  return stored.gateway_address != record.gateway_address ||
+         stored.tls_directory != record.tls_directory;
+}
+
 bool RemovesInitiator(const ExportRecord& stored, const ExportRecord& record) {
   return std::ranges::any_of(stored.initiators, [&](const std::string& name) {
     return std::ranges::count(record.initiators, name) == 0;
@@ -130,6 +135,11 @@ Result<ExportRecord> ExportVolume(const ExportStore& store, ApiClient& api, Expo
   }
   SPINDOWN_RETURN_IF_ERROR(CheckSerial(record, volume));
   UpdateRecord(volume, uri, record);
+  if (record.is_active() && request.role != Role::kStandby && ChangesSource(*stored, record)) {
+    // The old connection can have pending writes, which only a fence resolves.
+    request.role = Role::kTakeOver;
+    record.fence_token = 0;
+  }
   if (request.role == Role::kStandby) record.fence_token = 0;
 
   const bool needs_fence = request.role != Role::kStandby && !record.is_active();

@@ -10,6 +10,7 @@ namespace {
 
 constexpr const char* kBackstoreDirectory = "/sys/kernel/config/target/core/iblock_0";
 constexpr const char* kTargetDirectory = "/sys/kernel/config/target/iscsi";
+constexpr const char* kDatabaseRootAttribute = "/sys/kernel/config/target/dbroot";
 // Values of ALUA.
 constexpr const char* kImplicitTransitions = "1";
 constexpr const char* kActiveState = "0";
@@ -26,6 +27,8 @@ class IscsiTarget final : public KernelTarget {
 
   Result<> Configure(const Path& device) const override {
     SPINDOWN_RETURN_IF_ERROR(LoadTargetModules({"target_core_iblock", "iscsi_target_mod"}));
+    // Without this directory, every registration of a reservation key fails.
+    SPINDOWN_RETURN_IF_ERROR(MakeDirectory(Path(ReadAttribute(kDatabaseRootAttribute)) / "pr"));
     SPINDOWN_RETURN_IF_ERROR(MakeDirectory(backstore_));
     if (ReadAttribute(backstore_ / "enable") != "1") {
       SPINDOWN_RETURN_IF_ERROR(

@@ -120,6 +120,11 @@ Result<> MappedDevice::Disconnect() const {
 }
 
 Result<> MappedDevice::MapToErrors(uint64_t size) const {
+  if (const Path path = FindPath(); !path.empty()) {
+    const Path device = "/sys/block" / path.filename();
+    const bool has_error_table = ListDirectory(device / "slaves").empty();
+    if (has_error_table && GetSectorCount(device) * kSectorSize == size) return {};
+  }
   return LoadTable(fmt::format("0 {} error", size / kSectorSize));
 }
 

@@ -1,6 +1,5 @@
 """Exports of the kernel's targets. Only the guest of harness/guest.py may use this module."""
 
-import json
 import mmap
 import os
 import re
@@ -12,9 +11,11 @@ from typing import TypeVar
 from urllib.parse import urlsplit
 
 import nbd
+from spindown_cinder.api_client import ApiClient
 
+from harness.cinder_options import get_backend_options
 from harness.cluster import Cluster, JsonObject
-from harness.commands import run_program, run_spindown
+from harness.commands import COMMAND_TIMEOUT_SECONDS, run_program, run_spindown
 from harness.guest import is_guest
 from harness.waiting import wait_until
 
@@ -91,8 +92,14 @@ def list_kernel_objects() -> list[Path]:
     return [path for pattern in KERNEL_OBJECT_PATTERNS for path in Path("/").glob(pattern)]
 
 
-def list_exports() -> list[JsonObject]:
-    return list(json.loads(run_spindown("volume", "list-exports", "--json").stdout)["exports"])
+def list_export_names() -> list[str]:
+    return [path.stem for path in STATE_DIRECTORY.glob("*.json")]
+
+
+def remove_exports() -> None:
+    for name in list_export_names():
+        run_spindown("volume", "unexport", name)
+    assert list_export_names() == [] and list_kernel_objects() == []
 
 
 class ExportHost:
@@ -100,17 +107,31 @@ class ExportHost:
         assert is_guest(), "an export changes the kernel's configuration"
         self.cluster = cluster
         self.certificates = cluster.create_client_certificates(CLIENT_NAME)
+        # Starting the program takes seconds on an emulated processor.
+        self.backend_options = options = get_backend_options(cluster)
+        self.api = ApiClient(
+            options["spindown_endpoints"].split(","),
+            Path(options["spindown_token_file"]),
+            options["spindown_ca_file"],
+            COMMAND_TIMEOUT_SECONDS,
+        )
         self.tls_option = f"--tls-certificates={self.certificates}"
 
     def create_volume(self, name: str, size: int) -> None:
-        self.cluster.create_volume(name, size)
-        self.cluster.run("volume", "grant", name, CLIENT_NAME)
+        self.api.call("POST", "/v1/volumes", {"name": name, "size_bytes": size})
+        self.api.call("PUT", f"/v1/volumes/{name}/clients/{CLIENT_NAME}")
+
+    def get_volume(self, name: str) -> JsonObject:
+        return self.api.call("GET", f"/v1/volumes/{name}?cached=true")
+
+    def resize_volume(self, name: str, size: int) -> None:
+        self.api.call("PATCH", f"/v1/volumes/{name}", {"size_bytes": size})
 
     def export_volume(self, name: str, *arguments: object) -> JsonObject:
         return self.cluster.run_json("volume", "export", name, self.tls_option, *arguments)
 
     def connect(self, name: str) -> nbd.NBD:
-        export_name = urlsplit(self.cluster.get_volume(name)["nbd_uri"]).path.removeprefix("/")
+        export_name = urlsplit(self.get_volume(name)["nbd_uri"]).path.removeprefix("/")
         return self.cluster.connect(export_name, certificates=self.certificates)
 
     def read_volume(self, name: str, size: int, offset: int = 0) -> bytes:
@@ -133,9 +154,7 @@ class ExportHost:
         """Leave what a boot leaves: the files of the exports, and none of their modules."""
         backup = STATE_DIRECTORY.with_suffix(".backup")
         shutil.copytree(STATE_DIRECTORY, backup)
-        for export in list_exports():
-            run_spindown("volume", "unexport", export["volume"])
-        assert list_kernel_objects() == []
+        remove_exports()
         Path("/run/spindown-exports").rmdir()
         run_program("modprobe", "--remove", *modules)
         backup.replace(STATE_DIRECTORY)

@@ -3,20 +3,19 @@
 Cinder's services would take minutes to start on emulated processors.
 """
 
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness.cinder_options import get_backend_options
 from harness.cluster import KIB, MIB
-from harness.commands import run_program, run_spindown
+from harness.commands import REPOSITORY_ROOT, run_program, run_spindown
 from harness.export_host import get_device_size, list_kernel_objects, read_device, write_device
 from harness.guest import is_guest
 from os_brick import privileged
+from os_brick.initiator.connectors import nvmeof
 from os_brick.initiator.connectors.iscsi import ISCSIConnector
-from os_brick.initiator.connectors.nvmeof import NVMeOFConnector
 from oslo_concurrency import lockutils
-from spindown_cinder.api_client import ApiClient
 from spindown_cinder.transports import ExportOptions, KernelTransport
 
 assert is_guest(), "these tests configure the kernel, and must run inside the guest"
@@ -37,31 +36,55 @@ def start_initiators(tmp_path_factory):
     Path("/etc/nvme/hostid").write_text(HOST_ID + "\n")
     Path("/etc/iscsi/initiatorname.iscsi").write_text(f"InitiatorName={IQN}\n")
     run_program("modprobe", "--all", "nvme-tcp", "iscsi_tcp", "sd_mod")
-    with subprocess.Popen(["iscsid", "--foreground"]) as daemon:
-        yield
+    shutil.copy(REPOSITORY_ROOT / "packaging/56-spindown.rules", "/etc/udev/rules.d")
+    daemons = [subprocess.Popen(["/lib/systemd/systemd-udevd"]), subprocess.Popen(["iscsid", "-f"])]
+    yield
+    for daemon in daemons:
         daemon.kill()
 
 
+@pytest.fixture(autouse=True)
+def hide_source_address(monkeypatch):
+    """os-brick 6.1 finds no NVMe/TCP controller, of any target, whose address has `src_addr`."""
+    read_property = nvmeof.sysfs_property
+
+    def read_without_source_address(name, path):
+        value = read_property(name, path)
+        return value and value.split(",src_addr=")[0]
+
+    monkeypatch.setattr(nvmeof, "sysfs_property", read_without_source_address)
+
+
+def assert_exported_device_is_not_probed():
+    run_program("udevadm", "settle")
+    properties = run_program("udevadm", "info", "--query=property", "/dev/dm-0").stdout.split()
+    assert "DM_UDEV_DISABLE_OTHER_RULES_FLAG=1" in properties
+
+
 def make_transport(export_host, protocol):
-    options = get_backend_options(export_host.cluster)
-    endpoints, token_file = options["spindown_endpoints"], options["spindown_token_file"]
-    api = ApiClient(endpoints.split(","), Path(token_file), options["spindown_ca_file"], 120)
+    options = export_host.backend_options
     arguments = [
-        f"--endpoint={endpoints}",
-        f"--token-file={token_file}",
+        f"--endpoint={options['spindown_endpoints']}",
+        f"--token-file={options['spindown_token_file']}",
         f"--ca-file={options['spindown_ca_file']}",
     ]
     export_options = ExportOptions(protocol, "127.0.0.1", arguments, export_host.certificates)
-    return KernelTransport(api, lambda *words: run_spindown(*words).stdout, export_options)
+    return KernelTransport(
+        export_host.api, lambda *words: run_spindown(*words).stdout, export_options
+    )
 
 
 @pytest.mark.parametrize(
     "protocol, connector_class, client, secret",
-    [("nvme-tcp", NVMeOFConnector, NQN, None), ("iscsi", ISCSIConnector, IQN, "0123456789abcdef")],
+    [
+        ("nvme-tcp", nvmeof.NVMeOFConnector, NQN, None),
+        ("iscsi", ISCSIConnector, IQN, "0123456789abcdef"),
+    ],
+    ids=["nvme-tcp", "iscsi"],
 )
 def test_attach_migrate_extend_and_detach(export_host, protocol, connector_class, client, secret):
     name = f"volume-{protocol}"
-    export_host.cluster.create_volume(name, SIZE)
+    export_host.api.call("POST", "/v1/volumes", {"name": name, "size_bytes": SIZE})
     transport = make_transport(export_host, protocol)
     source_client = client[:-1] + "2"
     transport.add_client(name, source_client, secret)
@@ -71,8 +94,9 @@ def test_attach_migrate_extend_and_detach(export_host, protocol, connector_class
     device = Path(device_info["path"])
     transport.remove_client(name, source_client, is_forced=False)
     write_device(device, DATA)
+    assert_exported_device_is_not_probed()
 
-    export_host.cluster.run("volume", "resize", name, "--size", 2 * SIZE)
+    export_host.resize_volume(name, 2 * SIZE)
     transport.apply_size(name)
     assert connector.extend_volume(properties) == get_device_size(device) == 2 * SIZE
     write_device(device, DATA, SIZE)
@@ -82,4 +106,4 @@ def test_attach_migrate_extend_and_detach(export_host, protocol, connector_class
     transport.remove_client(name, client, is_forced=False)
     assert list_kernel_objects() == []
     assert export_host.read_volume(name, len(DATA), SIZE) == DATA
-    export_host.cluster.run("volume", "delete", name)
+    export_host.api.call("DELETE", f"/v1/volumes/{name}")

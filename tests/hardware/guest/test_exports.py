@@ -12,9 +12,10 @@ from harness.commands import run_program, run_spindown
 from harness.export_host import (
     connect_nvme,
     get_device_size,
-    list_exports,
+    list_export_names,
     list_kernel_objects,
     read_device,
+    remove_exports,
     wait_for_nvme_device,
     write_device,
 )
@@ -44,12 +45,10 @@ SCSI_TESTS = (
 
 
 @pytest.fixture(autouse=True)
-def remove_exports():
+def clean_up_kernel():
     yield
     run_program("nvme", "disconnect-all", exit_code=None)
-    for export in list_exports():
-        run_spindown("volume", "unexport", export["volume"])
-    assert list_kernel_objects() == []
+    remove_exports()
 
 
 def wait_for_path_state(expected_state):
@@ -86,7 +85,7 @@ def test_nvme_initiator_outlasts_gateway_crash_resize_and_boot(export_host):
     with ThreadPoolExecutor() as executor:
         write_count = executor.submit(write_until_resized)
         try:
-            export_host.cluster.run("volume", "resize", "disk", "--size", 2 * SIZE)
+            export_host.resize_volume("disk", 2 * SIZE)
             run_spindown("volume", "sync-exports")
             wait_until(lambda: get_device_size(device) == 2 * SIZE, "the device has grown")
         finally:
@@ -115,7 +114,7 @@ def test_takeover_fences_the_other_client(export_host):
         [*options[:2], f"--tls-certificates={certificates}"],
     ):
         cluster.run("volume", "export", "shared", "--take-over", *arguments, exit_code=1)
-        assert list_exports() == list_kernel_objects() == []
+        assert list_export_names() == list_kernel_objects() == []
     export = export_host.export_volume("shared", *options[:2], "--standby")
     assert connect_nvme(export, NQN)
     other_client.pwrite(make_block(2), 0)
@@ -127,7 +126,7 @@ def test_takeover_fences_the_other_client(export_host):
     assert read_device(device, BLOCK_SIZE) == make_block(2)
 
     # The initiator keeps a write to a fenced path pending, instead of failing it.
-    cluster.run("volume", "fence", "shared")
+    export_host.api.call("POST", "/v1/volumes/shared/fence")
     with ThreadPoolExecutor() as executor:
         write = executor.submit(write_device, device, make_block(4))
         assert "now a standby" in run_spindown("volume", "sync-exports").stderr
@@ -137,6 +136,12 @@ def test_takeover_fences_the_other_client(export_host):
         export_host.export_volume("shared", "--take-over")
         write.result()
     assert export_host.read_volume("shared", BLOCK_SIZE) == make_block(4)
+
+    # Another gateway address needs a new connection, and so a fence.
+    earlier_uri = export_host.get_volume("shared")["nbd_uri"]
+    export_host.export_volume("shared", f"--gateway=127.0.0.1:{cluster.base_port}")
+    assert export_host.get_volume("shared")["nbd_uri"] != earlier_uri
+    assert read_device(device, BLOCK_SIZE) == make_block(4)
 
 
 def test_nvme_access_control(export_host, tmp_path):
@@ -160,11 +165,11 @@ def test_nvme_access_control(export_host, tmp_path):
 def test_export_never_opens_a_recreated_volume(export_host):
     export_host.create_volume("reused", SIZE)
     export_host.export_volume("reused", "--protocol=nvme-tcp", f"--initiator={NQN}")
-    export_host.cluster.run("volume", "delete", "reused", "--force")
+    export_host.api.call("DELETE", "/v1/volumes/reused?force=true")
     export_host.create_volume("reused", SIZE)
     for command in (["sync-exports"], ["export", "reused", "--take-over"]):
         assert "another volume" in run_spindown("volume", *command, exit_code=1).stderr
-    assert export_host.cluster.get_volume("reused")["connections"] == []
+    assert export_host.get_volume("reused")["connections"] == []
 
 
 def test_iscsi_target(export_host, tmp_path):
@@ -196,7 +201,7 @@ def test_iscsi_target(export_host, tmp_path):
     assert count_failures(*SCSI_TESTS) == 0
     assert export_host.run_through_gateway_crash(lambda: count_failures("Write16.DpoFua")) == 0
 
-    export_host.cluster.run("volume", "resize", "unit", "--size", 2 * SIZE)
+    export_host.resize_volume("unit", 2 * SIZE)
     export_host.export_volume("unit", f"--initiator={IQN}")
     assert read_size() == 2 * SIZE
     assert read_size(initiator=OTHER_IQN) is None
@@ -206,4 +211,4 @@ def test_iscsi_target(export_host, tmp_path):
     assert read_size() == 2 * SIZE
 
     export_host.export_volume("unit", "--standby")
-    wait_until(lambda: not export_host.cluster.get_volume("unit")["connections"], "it is closed")
+    wait_until(lambda: not export_host.get_volume("unit")["connections"], "it is closed")
