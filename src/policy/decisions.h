@@ -70,6 +70,7 @@ struct VolumeStates {
     StallDecision stall_decision = StallDecision::kNone;
     bool needs_slot_power = false;  // The stall budget allows standby, but not a power-off.
     double read_rate = 0;  // Expected client reads per second if no second home shares them.
+    double queueing_pressure = 0;  // The sum over its volumes, weighted by their read shares.
   };
 
   VolumeTable<Volume> volumes;

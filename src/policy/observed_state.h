@@ -164,6 +164,7 @@ struct ClusterDiskCosts {
   // Infinite if no disk has mechanics.
   double min_transfer_bytes_per_second = 0;
   Duration max_spin_up_time{};
+  Duration planned_latency{};  // Of the fastest disk; see GetPlannedLatency.
   bool operator==(const ClusterDiskCosts&) const = default;
 };
 

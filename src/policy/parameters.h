@@ -64,6 +64,8 @@ struct PolicyParameters {
     double squared_service_time_variation = 0.1;
     // Cache hits and quiet disks leave the busiest disks this multiple of the allowed slow share.
     double busy_disk_allowance = 2;
+    // The lowest latency that a disk can meet, as a multiple of its mean positioning time.
+    double min_latency_factor = 2.5;
     double utilization_step = 0.01;
     double min_utilization = 0.05;
     double max_utilization = 0.7;
@@ -132,6 +134,9 @@ struct PolicyParameters {
     double spent_share = 0.8;
     // It must afford a wake of this multiple of the expected size.
     double wake_size_factor = 3;
+    // Logs avoid its disks once queueing uses this share. The prior discounts its first slow reads.
+    double min_pressure_share = 0.4;
+    double prior_allowed_count = 5;
   } allowance;
 
   struct Cycles {
@@ -205,10 +210,10 @@ struct PolicyParameters {
     // byte rate that leaves time to spin up the next disks before a log fills.
     Duration min_fill_time = 2min;
     double min_usable_log_share = 0.2;
-    double group_transfer_share = 0.15;
-    double group_writes_per_second = 2500;
+    double group_transfer_share = 0.2;
+    double group_writes_per_second = 3000;
     // Balances idle volumes by count, and bounds the volumes that one change of a group affects.
-    double min_volume_load = 1.0 / 400;
+    double min_volume_load = 1.0 / 2000;
     double tolerated_burst_factor = 2;
     double shrink_load = 0.6;
     size_t max_groups_per_volume = 12;
@@ -228,6 +233,8 @@ struct PolicyParameters {
     double full_log_share = 0.93;
     // A read rate of this share of a disk's limit costs 1, because appends delay those reads.
     double unit_cost_read_share = 0.03;
+    // For each volume that the disk serves entirely, and whose allowance queueing has used.
+    double queueing_pressure_cost = 6;
   } logs;
 
   struct Reserve {

@@ -146,6 +146,27 @@ TEST_F(PowerPolicyTest, QueueingOnManyVolumesActivatesTheirSecondHomes) {
   EXPECT_EQ(GetState(kVolumeCount), kReduced);
 }
 
+TEST_F(PowerPolicyTest, SlowSeeksActivateNoSecondHomeButQueueingDoes) {
+  config_.disk.profile = "nearline-7200";
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(500 * kGiB);
+  read_rates_[volume] = 10;
+  const auto run_with_slow_reads = [&](Duration latency) {
+    VolumeReport& report = cluster_.volumes.at(volume).report;
+    const auto index =
+        std::ranges::lower_bound(kReadLatencyBounds, latency) - kReadLatencyBounds.begin();
+    for (Duration elapsed{}; elapsed < 30min; elapsed += kStep) {
+      report.counters.slow_read_count += 2;
+      report.read_latency_counts.at(index) += 2;
+      RunFor(kStep);
+    }
+  };
+  run_with_slow_reads(25ms);
+  EXPECT_EQ(GetState(volume), kReduced);
+  run_with_slow_reads(80ms);
+  EXPECT_EQ(GetState(volume), kActive);
+}
+
 TEST_F(PowerPolicyTest, LogPairsDoNotChangeFasterThanAppendsCommit) {
   StartCluster(12, 12);
   const VolumeId volume = CreateVolume(50 * kTiB);

@@ -9,7 +9,9 @@
 #include "controller/api/representations.h"
 #include "controller/api/scrub_status.h"
 #include "controller/membership/node_status.h"
+#include "device/disk_profile.h"
 #include "policy/caps/reserve_planner.h"
+#include "policy/forecast/queue_model.h"
 
 namespace spindown {
 namespace {
@@ -157,6 +159,21 @@ void AddVolumeAlerts(const LeaderView& view, const VolumeEntry& volume, AlertLis
   }
 }
 
+// Returns the planned latency of the fastest disk, if that exceeds the target.
+std::optional<Duration> FindRelaxedLatency(const Leader& leader) {
+  const Config& config = leader.environment().config();
+  std::optional<Duration> min_latency;
+  for (const auto& [id, node] : leader.cluster().nodes()) {
+    if (node.record().is_removed) continue;
+    for (const DeviceInfo& device : node.record().devices) {
+      const Duration latency = GetPlannedLatency(device.access, config.policy);
+      min_latency = std::min(latency, min_latency.value_or(latency));
+    }
+  }
+  const Duration latency = min_latency.value_or(GetPlannedLatency(ResolveDiskProfile(config.disk).DescribeDevice().access, config.policy));
+  return latency > config.policy.target_latency ? std::optional(latency) : std::nullopt;
+}
+
 void AddStorageAlerts(const Leader& leader, AlertList& alerts) {
   if (!leader.unlisted().ListVolumes().empty()) {
     alerts.AddWarning("UnlistedData", "Nodes hold data that no volume lists");
@@ -177,6 +194,12 @@ void AddStorageAlerts(const Leader& leader, AlertList& alerts) {
   if (read_count >= kMinWindowReadCount && slow_count > slow_share * read_count) {
     alerts.AddWarning("ReadTargetMissed", "Too many reads miss the latency target",
                       fmt::format("{} of {} in 15 minutes", slow_count, read_count));
+    if (const auto latency = FindRelaxedLatency(leader)) {
+      alerts.AddWarning("ReadTargetMissed", "",
+                        fmt::format("the disks seek too slowly for policy.target_latency_ms, so "
+                                    "the policy plans for {:.0f} ms",
+                                    1000 * ToSeconds(*latency)));
+    }
   }
 }
 

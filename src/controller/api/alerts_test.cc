@@ -78,6 +78,16 @@ TEST_F(AlertsTest, SlowReadsCountForFifteenMinutes) {
   EXPECT_FALSE(FindAlert("ReadTargetMissed"));
 }
 
+TEST_F(AlertsTest, MissedTargetNamesDisksThatAreTooSlowForIt) {
+  config.disk.profile = "nearline-7200";
+  const VolumeId id = CreateVolume();
+  world.RunFor(1min);
+  GetServer(GetEpoch(id).manager).reports.at(id).counters = {.read_count = 2000,
+                                                             .slow_read_count = 21};
+  world.RunFor(1min);
+  EXPECT_THAT(FindAlert("ReadTargetMissed"), Optional(HasSubstr("the policy plans for 34 ms")));
+}
+
 TEST_F(AlertsTest, BootsCountTowardTheCyclesOfADisk) {
   world.RunFor(1min);
   for (int boot_count = 0; boot_count < 25; ++boot_count) {

@@ -1,5 +1,6 @@
 #include "policy/forecast/queue_model.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
@@ -17,6 +18,11 @@ double GetSlowProbability(double utilization, double service_seconds, double tar
 
 }  // namespace
 
+Duration GetPlannedLatency(const AccessCosts& access, const PolicyConfig& policy) {
+  return std::max(policy.target_latency, FromSeconds(kParameters.queue_model.min_latency_factor *
+                                                     ToSeconds(access.GetPositioningTime())));
+}
+
 double GetMaxReadRate(const AccessCosts& access, const PolicyConfig& policy) {
   if (access == AccessCosts{}) return std::numeric_limits<double>::infinity();
   const double service_seconds =
@@ -24,10 +30,10 @@ double GetMaxReadRate(const AccessCosts& access, const PolicyConfig& policy) {
       (kParameters.queue_model.typical_read_size / access.transfer_bytes_per_second);
   const double max_slow_probability =
       kParameters.queue_model.busy_disk_allowance * (1 - (policy.target_percentile / 100));
+  const double target_seconds = ToSeconds(GetPlannedLatency(access, policy));
   double utilization = kParameters.queue_model.max_utilization;
   while (utilization > kParameters.queue_model.min_utilization &&
-         GetSlowProbability(utilization, service_seconds, ToSeconds(policy.target_latency)) >
-             max_slow_probability) {
+         GetSlowProbability(utilization, service_seconds, target_seconds) > max_slow_probability) {
     utilization -= kParameters.queue_model.utilization_step;
   }
   return utilization / service_seconds;

@@ -40,4 +40,14 @@ bool VolumeAllowance::CanAffordWake(double slow_share, double stalls_per_wake) c
                                allowed_stall_count;
 }
 
+double VolumeAllowance::GetQueueingPressure(double slow_share) const {
+  const PolicyParameters::Allowance& parameters = kParameters.allowance;
+  if (queued_read_count == 0) return 0;
+  const double share =
+      queued_read_count / ((slow_share * read_count) + parameters.prior_allowed_count);
+  return std::clamp((share - parameters.min_pressure_share) /
+                        (parameters.spent_share - parameters.min_pressure_share),
+                    0.0, 1.0);
+}
+
 }  // namespace spindown

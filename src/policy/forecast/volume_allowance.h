@@ -22,6 +22,8 @@ struct VolumeAllowance {
   // True if it would still meet the target after one more wake of an expected `stalls_per_wake`.
   // `slow_share` is the share of slow reads that the target allows.
   bool CanAffordWake(double slow_share, double stalls_per_wake) const;
+  // From 0 while queueing uses little of the allowance, to 1 once it nearly uses all of it.
+  double GetQueueingPressure(double slow_share) const;
 };
 
 }  // namespace spindown

@@ -13,6 +13,8 @@ namespace {
 
 // Of a log on a disk that spins for reads, whose bursts its appends delay.
 constexpr double kHotDiskCost = 3;
+// Keeps its cost below that of a full log.
+constexpr double kMaxQueueingPressure = 3;
 
 // Three time constants of the write rates.
 constexpr Duration kRateLearningTime = 6min;
@@ -76,6 +78,8 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
   if (model.kind == PolicyKind::kAdaptive && use.has_steady_volume) cost = 0;
   const VolumeStates::Disk& state = model.decisions.sleep.disks[disk.id];
   cost += state.read_rate / (kParameters.logs.unit_cost_read_share * disk.max_read_rate);
+  cost += std::min(state.queueing_pressure, kMaxQueueingPressure) *
+          kParameters.logs.queueing_pressure_cost;
   if ((state.stall_decision == StallDecision::kOverBudget || state.has_busy_volume) &&
       model.kind == PolicyKind::kAdaptive && model.stall_budget.IsTargetUnreachable()) {
     cost += kHotDiskCost;

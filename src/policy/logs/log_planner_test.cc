@@ -37,6 +37,30 @@ TEST_F(LogPlannerTest, NextPolicyKeepsTheManagersAndLogPairsOfEveryVolume) {
   }
 }
 
+TEST_F(LogPlannerTest, HundredsOfLightWritersShareOneGroup) {
+  StartCluster(12, 12);
+  for (int count = 0; count < 600; ++count) CreateVolume(kGiB);
+  for (Duration elapsed{}; elapsed < 5min; elapsed += kStep) {
+    for (auto& [id, volume] : cluster_.volumes) volume.report.counters.write_count += 10;
+    RunFor(kStep);
+  }
+  EXPECT_EQ(plan_.roles.log_groups.size(), 1);
+}
+
+TEST_F(LogPlannerTest, LogLeavesTheDiskOfAVolumeThatQueueingMakesMissItsTarget) {
+  StartCluster(12, 4);
+  for (int count = 0; count < 24; ++count) read_rates_[CreateVolume(750 * kGiB)] = 1;
+  RunFor(1h);
+  const auto get_members = [&] { return plan_.roles.log_groups.at(0).disks; };
+  const auto volume = std::ranges::find_if(cluster_.volumes, [&](const auto& entry) {
+    return std::ranges::count(get_members(), GetHome(entry.first, 0)) > 0;
+  });
+  ASSERT_NE(volume, cluster_.volumes.end());
+  volume->second.report.counters.slow_read_count += 35;
+  RunFor(1min);
+  EXPECT_THAT(get_members(), testing::Not(testing::Contains(GetHome(volume->first, 0))));
+}
+
 TEST_F(LogPlannerTest, GroupKeepsItsWorkingMembersWhileTheNodesOfARackAreDeclaredFailed) {
   StartCluster(12, 4);
   for (auto& [id, node] : cluster_.nodes) node.record.rack = fmt::format("r{}", (id - 1) / 4);

@@ -241,16 +241,21 @@ void VolumePlanner::UpdateDiskLoads(const ClusterModel& model, VolumeStates& sta
   loads_.Update(model, {}, [&](const VolumeModel& volume, auto& loads) {
     const double read_rate = GetExpectedHomeReadRate(model, volume);
     const bool is_busy = states.volumes[volume.id].is_busy;
-    if (!is_busy && read_rate == 0) return;
+    const double pressure =
+        model.config.policy.targets_each_volume
+            ? volume.history.allowance().GetQueueingPressure(model.stall_budget.slow_share())
+            : 0;
+    if (!is_busy && read_rate == 0 && pressure == 0) return;
     for (const ServingDisk& disk : volume.serving_disks) {
-      loads[disk.id] = {is_busy, read_rate * disk.read_share};
+      loads[disk.id] = {is_busy, read_rate * disk.read_share, pressure * disk.read_share};
     }
   });
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : std::views::reverse(node.disks)) {
       const DiskLoad& load = loads_[disk.id];
       states.disks[disk.id] = {.has_busy_volume = load.has_busy_volume,
-                               .read_rate = load.read_rate};
+                               .read_rate = load.read_rate,
+                               .queueing_pressure = load.queueing_pressure};
     }
   }
 }

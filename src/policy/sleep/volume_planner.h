@@ -13,10 +13,12 @@ class VolumePlanner {
   struct DiskLoad {
     bool has_busy_volume = false;
     double read_rate = 0;
+    double queueing_pressure = 0;
 
     void Merge(const DiskLoad& other) {
       has_busy_volume |= other.has_busy_volume;
       read_rate += other.read_rate;
+      queueing_pressure += other.queueing_pressure;
     }
     bool operator==(const DiskLoad&) const = default;
   };
