@@ -174,6 +174,7 @@ struct ClusterModel {
   bool is_busy = false;      // Many volumes are being read steadily.
   double log_fill_rate = 0;  // Logs per second.
   double queued_slow_read_rate = 0;
+  double disk_slow_read_rate = 0;  // The sum of DiskModel::slow_read_rate.
   VolumeMap<VolumeActivity> activities;
   PlacementPrices placement_prices;
   std::vector<double> leading_run_shares;  // See UsageHistory::EstimateReadShares.

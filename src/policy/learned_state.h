@@ -13,6 +13,9 @@ namespace spindown {
 struct LearnedDisk {
   double cycle_credit = 0;  // The spin-ups and boots that its budget allows now.
   CounterTracker spin_up_counter;
+  // Of the client reads that exceeded the latency target at the disk itself.
+  CounterTracker slow_read_counter;
+  RateEstimator slow_read_rate{5min};
 };
 
 struct LearnedNode {

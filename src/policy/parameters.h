@@ -89,6 +89,9 @@ struct PolicyParameters {
     // when queueing uses this share of the cluster's allowed slow reads.
     double overload_factor = 2.5;
     double max_queueing_share = 0.6;
+    // A read that is slow at its disk explains at most this many slow reads of volumes: others wait
+    // for it, or miss the target by their round trips.
+    double slow_reads_per_disk_read = 3;
     // The share of either limit that makes a volume one of the causes.
     double significant_share = 0.2;
     // In a large cluster no volume reaches that share of the allowed slow reads.

@@ -125,6 +125,7 @@ TEST_F(PowerPolicyTest, OverloadThatViolatesAWindowHoldsSecondHomesForTwoHours) 
   read_rates_[volume] = 200;
   RunFor(1min);
   cluster_.volumes.at(volume).report.counters.slow_read_count += 1000;
+  for (const DiskId disk : ListDisks(volume, 0)) GetDisk(disk).slow_client_read_count += 1000;
   read_rates_[volume] = 5;
   RunFor(110min);
   EXPECT_EQ(GetState(volume), kActive);
@@ -139,11 +140,23 @@ TEST_F(PowerPolicyTest, QueueingOnManyVolumesActivatesTheirSecondHomes) {
   for (Duration elapsed{}; elapsed < 20min; elapsed += kStep) {
     for (VolumeId id = 1; id <= 10; ++id) {
       cluster_.volumes.at(id).report.counters.slow_read_count += 10;
+      for (const DiskId disk : ListDisks(id, 0)) GetDisk(disk).slow_client_read_count += 5;
     }
     RunFor(kStep);
   }
   EXPECT_EQ(GetState(1), kActive);
   EXPECT_EQ(GetState(kVolumeCount), kReduced);
+}
+
+TEST_F(PowerPolicyTest, ReadsThatTheNetworkDelaysActivateNoSecondHome) {
+  StartCluster(10, 4);
+  const VolumeId volume = CreateVolume(500 * kGiB);
+  read_rates_[volume] = 20;
+  for (Duration elapsed{}; elapsed < 20min; elapsed += kStep) {
+    cluster_.volumes.at(volume).report.counters.slow_read_count += 50;
+    RunFor(kStep);
+  }
+  EXPECT_EQ(GetState(volume), kReduced);
 }
 
 TEST_F(PowerPolicyTest, SlowSeeksActivateNoSecondHomeButQueueingDoes) {
@@ -157,6 +170,7 @@ TEST_F(PowerPolicyTest, SlowSeeksActivateNoSecondHomeButQueueingDoes) {
         std::ranges::lower_bound(kReadLatencyBounds, latency) - kReadLatencyBounds.begin();
     for (Duration elapsed{}; elapsed < 30min; elapsed += kStep) {
       report.counters.slow_read_count += 2;
+      GetDisk(GetHome(volume, 0)).slow_client_read_count += 2;
       report.read_latency_counts.at(index) += 2;
       RunFor(kStep);
     }

@@ -170,7 +170,8 @@ std::optional<Duration> FindRelaxedLatency(const Leader& leader) {
       min_latency = std::min(latency, min_latency.value_or(latency));
     }
   }
-  const Duration latency = min_latency.value_or(GetPlannedLatency(ResolveDiskProfile(config.disk).DescribeDevice().access, config.policy));
+  const Duration latency = min_latency.value_or(
+      GetPlannedLatency(ResolveDiskProfile(config.disk).DescribeDevice().access, config.policy));
   return latency > config.policy.target_latency ? std::optional(latency) : std::nullopt;
 }
 

@@ -177,6 +177,11 @@ double GetExpectedHomeReadRate(const ClusterModel& model, const VolumeModel& vol
                   kParameters.volumes.forecast_peak_factor * forecast);
 }
 
+// A second home does not help the reads that the network or a busy host has delayed.
+double LimitToDiskDelays(double slow_rate, double disk_slow_rate) {
+  return std::min(slow_rate, kParameters.volumes.slow_reads_per_disk_read * disk_slow_rate);
+}
+
 // The queue model detects overload before reads are slow. The feedback covers what it cannot see,
 // such as skew within a volume.
 bool IsOverloaded(const ClusterModel& model, const VolumeStates& states,
@@ -186,19 +191,21 @@ bool IsOverloaded(const ClusterModel& model, const VolumeStates& states,
       kParameters.volumes.significant_share * model.disk_costs.min_read_rate;
   if (read_rate <= significant_rate) return false;
   const double allowed_slow_rate = model.stall_budget.GetAllowedSlowRate();
-  bool is_overloaded =
-      model.queued_slow_read_rate > kParameters.volumes.max_queueing_share * allowed_slow_rate &&
-      volume.queued_slow_read_rate.per_second() >
-          std::min(kParameters.volumes.significant_share * allowed_slow_rate,
-                   kParameters.volumes.significant_slow_reads_per_second);
+  bool is_overloaded = false;
+  double disk_slow_rate = 0;
   VisitServingDisks(model, volume, [&](const DiskModel& disk, double share) {
-    if (states.disks[disk.id].read_rate >
-            kParameters.volumes.overload_factor * disk.max_read_rate &&
-        read_rate * share > significant_rate) {
-      is_overloaded = true;
-    }
+    const double disk_read_rate = states.disks[disk.id].read_rate;
+    if (disk_read_rate <= 0) return;
+    disk_slow_rate += disk.slow_read_rate.per_second() * read_rate * share / disk_read_rate;
+    is_overloaded |= disk_read_rate > kParameters.volumes.overload_factor * disk.max_read_rate &&
+                     read_rate * share > significant_rate;
   });
-  return is_overloaded;
+  return is_overloaded ||
+         (LimitToDiskDelays(model.queued_slow_read_rate, model.disk_slow_read_rate) >
+              kParameters.volumes.max_queueing_share * allowed_slow_rate &&
+          LimitToDiskDelays(volume.queued_slow_read_rate.per_second(), disk_slow_rate) >
+              std::min(kParameters.volumes.significant_share * allowed_slow_rate,
+                       kParameters.volumes.significant_slow_reads_per_second));
 }
 
 void ActivateSecondHomes(const ClusterModel& model, VolumeStates& states) {

@@ -104,6 +104,7 @@ void FlowDisk::EndStep(double seconds, WallTime now) {
   const double append_seconds = append_load_ * (seconds - read_seconds - background_seconds);
   slow_read_probability_ =
       EstimateSlowReadProbability((read_seconds + background_seconds + append_seconds) / seconds);
+  slow_read_count_ += read_count * slow_read_probability_;
 
   const auto add_load = [&](IoPriority priority, double busy_seconds, double access_count) {
     if (busy_seconds == 0) return;
@@ -171,6 +172,7 @@ DiskReport FlowDisk::BuildReport() const {
   const IoStatistics statistics = disks_->GetStatistics(id_.index);
   constexpr size_t kReadIndex = std::to_underlying(IoPriority::kClientRead);
   report.client_read_count = statistics.access_counts[kReadIndex];
+  report.slow_client_read_count = static_cast<uint64_t>(slow_read_count_);
   report.client_read_busy_time = statistics.busy_times[kReadIndex];
   report.busy_time = std::reduce(statistics.busy_times.begin(), statistics.busy_times.end());
   report.live_log_bytes = static_cast<uint64_t>(live_log_size_);

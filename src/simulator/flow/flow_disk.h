@@ -108,6 +108,7 @@ class FlowDisk {
   double read_load_ = 0;
   double append_load_ = 0;
   double slow_read_probability_ = 0;
+  double slow_read_count_ = 0;
 
   double appended_size_ = 0;
   double live_log_size_ = 0;
