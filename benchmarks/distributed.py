@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from itertools import count, islice
 
 from benchmarks.clients import start_block_load
-from benchmarks.hosts import Host, build_parser, run_host
+from benchmarks.hosts import Host, build_parser
 from benchmarks.scenarios import Load
 from harness.cluster import KIB, MIB
 
@@ -25,10 +25,11 @@ ROUND_COUNT = 3
 
 def create_volumes(host: Host, address: str, is_remote_only: bool) -> Iterator[str]:
     """Yield the names of new volumes. is_remote_only skips those managed on this host."""
-    local_nodes = {node["name"] for node in host.fetch_nodes() if node["rack"] == address}
+    local_nodes = {node["name"] for node in host.api.fetch_nodes() if node["rack"] == address}
     for index in count():
         name = f"{address}-{index}"
-        volume = host.call_api("POST", "/v1/volumes", {"name": name, "size_bytes": VOLUME_SIZE})
+        body = {"name": name, "size_bytes": VOLUME_SIZE}
+        volume = host.api.send_request("POST", "/v1/volumes", body)
         if not is_remote_only or volume["manager"] not in local_nodes:
             host.grant_volume(name, address)
             yield name
@@ -52,8 +53,12 @@ def main() -> None:
         action="store_true",
         help="use only volumes managed on other hosts, so that every request crosses the network",
     )
+    parser.add_argument(
+        "--load-at", required=True, type=float, metavar="UNIX_TIME", help="start of the load"
+    )
     options = parser.parse_args()
-    with run_host(options, SETTINGS) as host:
+    host = Host(options)
+    with host.run_daemons(SETTINGS):
         host.wait_for_nodes()
         names = create_volumes(host, options.address, options.remote_only)
         measure_throughput(host, islice(names, VOLUMES_PER_HOST), options.load_at)

@@ -4,24 +4,39 @@ import argparse
 import json
 import os
 import signal
-import ssl
 import subprocess
-import urllib.request
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from harness.cluster import Cluster, JsonObject
-from harness.commands import BINARY, COMMAND_TIMEOUT_SECONDS
+from benchmarks.remote_api import RemoteApi
+from harness.cluster import Cluster
+from harness.commands import BINARY
 from harness.waiting import wait_until
 
-PORT_OFFSETS = {"gateway": 0, "api": 1, "controller": 2, "bmc": 3, "etcd": 4, "node": 10}
+PORT_OFFSETS = {
+    "gateway": 0,
+    "api": 1,
+    "controller": 2,
+    "bmc": 3,
+    "etcd": 4,
+    "echo": 9,
+    "node": 10,
+}
+MAX_CONTROLLER_COUNT = 2
 
 
 def build_parser(description: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description)
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--address", required=True, help="IP address of this host")
-    parser.add_argument("--control", required=True, help="host of etcd and the controller")
+    parser.add_argument(
+        "--control",
+        required=True,
+        nargs="+",
+        help=f"hosts of etcd; the first {MAX_CONTROLLER_COUNT} also run a controller",
+    )
     parser.add_argument("--hosts", required=True, nargs="+", help="hosts of the nodes")
     parser.add_argument("--dir", required=True, type=Path, help="new directory for data and logs")
     parser.add_argument(
@@ -36,93 +51,88 @@ def build_parser(description: str) -> argparse.ArgumentParser:
         "--gateways", type=int, help="hosts that run a gateway and a client (default: all)"
     )
     parser.add_argument("--set", nargs="+", default=[], metavar="KEY=VALUE", help="settings")
-    parser.add_argument(
-        "--load-at", required=True, type=float, metavar="UNIX_TIME", help="start of the load"
-    )
     return parser
 
 
 class Host:
-    def __init__(self, options: argparse.Namespace, settings: Mapping[str, object]) -> None:
+    def __init__(self, options: argparse.Namespace) -> None:
         self.node_count: int = len(options.hosts) * options.nodes_per_host
         self.gateway_hosts: list[str] = options.hosts[: options.gateways]
-        self._options = options
-        self._ports = {role: options.base_port + offset for role, offset in PORT_OFFSETS.items()}
-        self._directory: Path = options.dir.resolve()
-        settings = {**settings, **dict(setting.split("=", 1) for setting in options.set)}
-        self._settings = [f"--set={key}={value}" for key, value in settings.items()]
-        self._etcd_address = f"{options.control}:{self._ports['etcd']}"
-        self._member_arguments = [f"--etcd=https://{self._etcd_address}", *self._settings]
-        self._tls = ssl.create_default_context(cafile=options.credentials / "ca-cert.pem")
-        self._token = (options.credentials / "administrator.token").read_text().strip()
-
-    def start_daemons(self, cleanups: ExitStack) -> None:
-        (self._directory / "bmc").mkdir(parents=True)
-        cleanups.callback(self._kill_nodes)
-        for role, arguments in self._list_daemons():
-            with open(self._directory / f"{role}.log", "w") as log:
-                command = self._build_command(role, arguments)
-                process = cleanups.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
-            cleanups.callback(process.kill)
-
-    def fetch_text(self, method: str, target: str, body: object = None) -> str:
-        """Call the HTTP API. Raise OSError unless the response is successful."""
-        request = urllib.request.Request(
-            f"https://{self._options.control}:{self._ports['api']}{target}",
-            None if body is None else json.dumps(body).encode(),
-            {"Authorization": f"Bearer {self._token}"},
-            method=method,
+        self.controller_hosts: list[str] = options.control[:MAX_CONTROLLER_COUNT]
+        self.ports = {role: options.base_port + offset for role, offset in PORT_OFFSETS.items()}
+        self.api = RemoteApi(
+            [f"{host}:{self.ports['api']}" for host in self.controller_hosts], options.credentials
         )
-        with urllib.request.urlopen(
-            request, timeout=COMMAND_TIMEOUT_SECONDS, context=self._tls
-        ) as response:
-            return str(response.read().decode())
+        self._options = options
+        self._directory: Path = options.dir.resolve()
 
-    def call_api(self, method: str, target: str, body: object = None) -> JsonObject:
-        return dict(json.loads(self.fetch_text(method, target, body)))
+    @contextmanager
+    def run_daemons(self, settings: Mapping[str, object]) -> Iterator[None]:
+        """Run until the block ends or SIGTERM arrives. --set overrides settings."""
+        settings = {**settings, **dict(setting.split("=", 1) for setting in self._options.set)}
+        setting_arguments = [f"--set={key}={value}" for key, value in settings.items()]
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        with suppress(KeyboardInterrupt), ExitStack() as cleanups:
+            (self._directory / "bmc").mkdir(parents=True)
+            cleanups.callback(self.signal_servers, signal.SIGKILL)
+            for role, arguments in self._list_daemons(setting_arguments):
+                with open(self._directory / f"{role}.log", "w") as log:
+                    command = self._build_command(role, arguments)
+                    process = subprocess.Popen(command, stdout=log, stderr=log)
+                cleanups.enter_context(process)
+                cleanups.callback(process.kill)
+                (self._directory / f"{role}.pid").write_text(str(process.pid))
+            yield
 
-    def fetch_nodes(self) -> list[JsonObject]:
-        return list(self.call_api("GET", "/v1/nodes?cached=true")["nodes"])
+    def signal_daemon(self, role: str, signal_number: int) -> None:
+        os.kill(int((self._directory / f"{role}.pid").read_text()), signal_number)
+
+    def signal_servers(self, signal_number: int) -> None:
+        """Signal this host's nodes, BMC simulator and etcd member."""
+        for process_id in Cluster(self._directory, self.ports["gateway"]).list_process_ids():
+            if process_id != os.getpid():
+                with suppress(ProcessLookupError):
+                    os.kill(process_id, signal_number)
 
     def wait_for_nodes(self) -> None:
         wait_until(lambda: self._count_nodes() == self.node_count, "every node has joined")
 
     def grant_volume(self, volume_name: str, client_address: str) -> None:
-        self.call_api("PUT", f"/v1/volumes/{volume_name}/clients/{client_address}")
+        self.api.send_request("PUT", f"/v1/volumes/{volume_name}/clients/{client_address}")
 
     def get_uri(self, volume_name: str) -> str:
         """Return the URI of a volume at this host's gateway."""
         certificates = self._options.credentials / "clients" / self._options.address
-        address = f"{self._options.address}:{self._ports['gateway']}"
+        address = f"{self._options.address}:{self.ports['gateway']}"
         return f"nbds://{address}/{volume_name}?tls-certificates={certificates}"
 
-    def _list_daemons(self) -> Iterator[tuple[str, list[str]]]:
+    def _list_daemons(self, setting_arguments: list[str]) -> Iterator[tuple[str, list[str]]]:
         address = self._options.address
-        if address == self._options.control:
-            members = f"--members={self._etcd_address}"
+        members = [f"{host}:{self.ports['etcd']}" for host in self._options.control]
+        etcd_urls = ",".join(f"https://{member}" for member in members)
+        member_arguments = [f"--etcd={etcd_urls}", *setting_arguments]
+        if address in self._options.control:
             yield "etcd", [
                 f"--dir={self._directory}/etcd",
-                members,
+                f"--members={','.join(members)}",
                 "--bootstrap",
-                "--allow-single-member",
+                *(["--allow-single-member"] if len(members) == 1 else []),
             ]
-            yield "controller", [
-                f"--api-listen={address}:{self._ports['api']}",
-                *self._member_arguments,
-            ]
+        if address in self.controller_hosts:
+            yield "controller", [f"--api-listen={address}:{self.ports['api']}", *member_arguments]
         if address in self._options.hosts:
             for index in range(self._options.nodes_per_host):
-                self._define_node(index)
-            yield "bmc", [f"--dir={self._directory}/bmc", *self._settings]
+                self._define_node(index, member_arguments)
+            yield "bmc", [f"--dir={self._directory}/bmc", *setting_arguments]
         if address in self.gateway_hosts:
-            yield "gateway", self._member_arguments
+            yield "gateway", member_arguments
 
     def _build_command(self, role: str, arguments: list[str], index: int = 0) -> list[str]:
-        listen = f"--listen={self._options.address}:{self._ports[role] + index}"
+        listen = f"--listen={self._options.address}:{self.ports[role] + index}"
         credentials = f"--credentials={self._options.credentials}/hosts/{self._options.address}"
         return [str(BINARY), "daemon", role, listen, credentials, *arguments]
 
-    def _define_node(self, index: int) -> None:
+    def _define_node(self, index: int, member_arguments: list[str]) -> None:
         """Register a node with the BMC simulator. Its rack is its host, the unit of failure."""
         address, hosts = self._options.address, self._options.hosts
         # Gears alternate with node IDs, so the rotation gives each host nodes of both.
@@ -131,8 +141,8 @@ class Host:
             f"--name={name}",
             f"--dir={self._directory / name}",
             f"--rack={address}",
-            f"--bmc-url=https://{address}:{self._ports['bmc']}/redfish/v1/Systems/{name}",
-            *self._member_arguments,
+            f"--bmc-url=https://{address}:{self.ports['bmc']}/redfish/v1/Systems/{name}",
+            *member_arguments,
         ]
         definition = {
             "arguments": self._build_command("node", arguments, index),
@@ -140,22 +150,7 @@ class Host:
         }
         (self._directory / "bmc" / f"{name}.json").write_text(json.dumps(definition))
 
-    def _kill_nodes(self) -> None:
-        for process_id in Cluster(self._directory, self._ports["gateway"]).list_process_ids():
-            with suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGKILL)
-
     def _count_nodes(self) -> int:
         with suppress(OSError):
-            return len(self.fetch_nodes())
+            return len(self.api.fetch_nodes())
         return 0
-
-
-@contextmanager
-def run_host(options: argparse.Namespace, settings: Mapping[str, object]) -> Iterator[Host]:
-    """Run this host's daemons until the block ends or SIGTERM arrives. --set overrides settings."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with suppress(KeyboardInterrupt), ExitStack() as cleanups:
-        host = Host(options, settings)
-        host.start_daemons(cleanups)
-        yield host

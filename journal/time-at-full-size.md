@@ -31,5 +31,12 @@ waited for round trips. Six hosts that were short of CPU time caused 41% of the 
 | etcd is busy at any load, and its overload causes failovers | Batching; slowness is no fault | [metadata-batching.md](metadata-batching.md), [overload-is-no-fault.md](overload-is-no-fault.md) |
 | The leader's thread limits commands | A policy thread, and locks for single volumes | [leader-at-scale.md](leader-at-scale.md) |
 
-Those measurements are from one host or from virtual time. The full-size run has not been repeated with these changes. Its open questions are the
-ratio to the limit, whether `manager.append_interval_ms` and `manager.max_reclaim_mib_per_second` can go, and what breaks first with 30,000 attached volumes.
+## Questions that need many machines
+
+One host of 32 cores cannot send 135,000 requests/s through 600 nodes, and has no network.
+
+1. Do 30,000 volumes attach at once, and stay served through the loss of a machine, a leader change and a shed? What breaks first?
+2. What is the ratio of the latency to the limit, and which phase holds the excess?
+3. What do the leader and etcd cost with 600 nodes and 99 gateways, and at what load does the cluster saturate?
+
+The smallest cluster that answers them is that of the run above, with three control hosts. Seven machines first check the scripts.

@@ -1,8 +1,9 @@
 // Usage: office_load volumes|run JSON
 //
 // JSON has the fields of OfficeShardOptions. `volumes` prints the volumes of all shards. `run` also
-// needs "uri_format", with {} for a volume's name, and "start_unix_time". It sends the requests of
-// one shard to new volumes, checks every read, and prints one line of JSON for each Interval.
+// needs "uri_format", with {} for a volume's name, "attach_unix_time" and "start_unix_time". It
+// attaches and writes the new volumes of one shard at once, and prints their times as a line of JSON.
+// It then sends the requests, checks every read, and prints one line for each Interval.
 
 #include <nlohmann/json.hpp>
 
@@ -18,7 +19,7 @@
 namespace spindown {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OfficeShardOptions, node_count, seed, size_divisor,
-                                                load_factors, volume_names)
+                                                volumes_per_server, load_factors, volume_names)
 
 namespace {
 
@@ -79,6 +80,28 @@ class IntervalPrinter {
   std::map<int64_t, Interval> intervals_;
 };
 
+struct AttachPhase {
+  TimePoint start_time;
+  std::vector<double> seconds;
+  uint64_t failed_count = 0;
+};
+
+// The load omits a volume that fails to connect.
+Task<> AttachVolume(ReplayWorker& worker, Clock& clock, uint32_t volume_index, NbdEndpoint endpoint,
+                    AttachPhase& phase) {
+  co_await clock.SleepUntil(phase.start_time);
+  const Result<> connected = co_await worker.ConnectVolume(volume_index, std::move(endpoint));
+  if (!connected) std::cerr << "office_load: " << connected.error().message << '\n';
+  const WorkloadRequest first_write{
+      .volume_index = volume_index, .is_write = true, .range = {0, kSectorSize}};
+  if (!connected || !(co_await worker.SendRequest(first_write)).has_succeeded) ++phase.failed_count;
+  phase.seconds.push_back(ToSeconds(clock.GetTime() - phase.start_time));
+}
+
+TimePoint ConvertUnixTime(Clock& clock, double unix_time) {
+  return clock.GetTime() + (WallTime(FromSeconds(unix_time)) - clock.GetWallTime());
+}
+
 void PrintVolumes(const Workload& workload) {
   for (const WorkloadVolume& volume : workload.description().volumes) {
     std::cout << nlohmann::json{{"name", volume.name},
@@ -98,17 +121,22 @@ Result<> RunShard(const nlohmann::json& parameters) {
   EventLoop loop;
   ReplayWorker worker(loop, context, volumes.size());
   const std::string uri_format = parameters.at("uri_format");
-  for (size_t index = 0; index < volumes.size(); ++index) {
+  AttachPhase attach{.start_time = ConvertUnixTime(loop.clock(), parameters.at("attach_unix_time"))};
+  TaskScope scope;
+  for (uint32_t index = 0; index < volumes.size(); ++index) {
     if (!options.volume_names.contains(volumes[index].name)) continue;
     const std::string uri = fmt::format(fmt::runtime(uri_format), volumes[index].name);
     SPINDOWN_ASSIGN_OR_RETURN(const NbdEndpoint endpoint, LoadNbdEndpoint(uri));
-    SPINDOWN_RETURN_IF_ERROR(loop.Run(worker.ConnectVolume(index, endpoint)));
+    scope.Spawn(AttachVolume(worker, loop.clock(), index, endpoint, attach));
   }
+  loop.Run(scope.Join());
+  std::cout << nlohmann::json{{"phase", "Attach and write"},
+                              {"seconds", attach.seconds},
+                              {"failed_count", attach.failed_count}}
+            << '\n'
+            << std::flush;
 
-  const WallTime start_wall_time(FromSeconds(parameters.at("start_unix_time").get<double>()));
-  const TimePoint start_time =
-      loop.clock().GetTime() + (start_wall_time - loop.clock().GetWallTime());
-  TaskScope scope;
+  const TimePoint start_time = ConvertUnixTime(loop.clock(), parameters.at("start_unix_time"));
   scope.Spawn(printer.PrintPeriodically(loop.clock(), start_time));
   const Result<> sent = loop.Run(worker.SendRequests(*workload, start_time));
   printer.PrintIntervals();

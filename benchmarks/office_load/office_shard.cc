@@ -55,8 +55,12 @@ std::unique_ptr<Workload> MakeOfficeShard(const OfficeShardOptions& options) {
   SyntheticOptions synthetic{.node_count = options.node_count,
                              .seed = options.seed,
                              .calendar_start = kCalendarStart,
-                             .duration = std::ssize(options.load_factors) * 1min};
+                             .duration = std::ssize(options.load_factors) * 1min,
+ .volumes_per_server = options.volumes_per_server};
   SyntheticModel model = MakeOfficeModel(synthetic, std::bind_front(GetShardActivity, options));
+  for (size_t index = 0; index < model.guests.size(); ++index) {
+    if (!options.volume_names.contains(model.volumes[index].name)) model.guests[index] = {};
+  }
   // The shards share the volumes, but not the random arrivals.
   for (const std::string& name : options.volume_names) synthetic.seed += ComputeCrc32c(name);
   return std::make_unique<ScaledWorkload>(MakeSyntheticWorkload(std::move(model), synthetic),

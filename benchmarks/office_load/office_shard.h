@@ -12,6 +12,7 @@ namespace spindown {
 struct OfficeShardOptions {
   uint32_t node_count = 0;
   uint64_t seed = 1;
+  uint32_t volumes_per_server = 0;     // See SyntheticOptions.
   uint32_t size_divisor = 1;           // Of volume sizes, offsets and request lengths.
   std::vector<double> load_factors;    // One for each minute of the run.
   std::set<std::string> volume_names;  // The shard has only the requests to these volumes.

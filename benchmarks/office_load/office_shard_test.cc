@@ -53,6 +53,14 @@ TEST(OfficeShardTest, OtherVolumesGetNoRequests) {
       0);
 }
 
+TEST(OfficeShardTest, GuestsOfOtherVolumesSendNoRequests) {
+  const OfficeShardOptions options{
+      .node_count = kNodeCount, .volumes_per_server = 50, .load_factors = {1, 1, 1}};
+
+  EXPECT_EQ(MakeOfficeShard(options)->description().volumes.size(), kNodeCount * 50);
+  EXPECT_TRUE(GenerateRequests(options).empty());
+}
+
 TEST(OfficeShardTest, EachMinuteHasItsOwnLoadFactor) {
   OfficeShardOptions options = MakeOptionsWithAllVolumes();
   options.load_factors = {0.1, 1};

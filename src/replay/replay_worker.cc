@@ -19,6 +19,9 @@ Task<Result<>> ReplayWorker::ConnectVolume(size_t volume_index, NbdEndpoint endp
 
 Task<Result<>> ReplayWorker::SendRequests(Workload& workload, TimePoint start_time) {
   start_time_ = start_time;
+  while (queue_slots_.size() < connections_.size()) {
+    queue_slots_.emplace_back(workload.description().GetMaxQueueDepth());
+  }
   while (!context_.should_stop) {
     const auto batch = workload.ReadBatch();
     if (!batch) co_return ForwardError(batch);
@@ -49,8 +52,16 @@ Task<bool> ReplayWorker::WaitUntil(Duration time) {
 }
 
 Task<> ReplayWorker::RunRequest(WorkloadRequest request, Semaphore::Permit /*permit*/) {
+  const Duration send_delay = GetElapsedTime() - request.time;
+  const Semaphore::Permit slot = co_await queue_slots_[request.volume_index].Acquire();
+  ReplayedRequest replayed = co_await SendRequest(request);
+  replayed.send_delay = send_delay;
+  replayed.latency = GetElapsedTime() - request.time;
+  context_.on_completion(replayed);
+}
+
+Task<ReplayedRequest> ReplayWorker::SendRequest(WorkloadRequest request) {
   const auto [scheduled_time, volume_index, is_write, range] = request;
-  const Duration send_delay = GetElapsedTime() - scheduled_time;
   NbdClient& connection = *connections_[volume_index];
   Result<Payload> reply;
   bool is_stale = false;
@@ -64,11 +75,7 @@ Task<> ReplayWorker::RunRequest(WorkloadRequest request, Semaphore::Permit /*per
     is_stale = reply && !checker_.CheckRead(volume_index, range.offset, lower_bounds,
                                             IdentifySectors(range.offset, *reply));
   }
-  context_.on_completion({.request = request,
-                          .send_delay = send_delay,
-                          .latency = GetElapsedTime() - scheduled_time,
-                          .has_succeeded = reply.has_value(),
-                          .is_stale = is_stale});
+  co_return ReplayedRequest{.request = request, .has_succeeded = reply.has_value(), .is_stale = is_stale};
 }
 
 }  // namespace spindown

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -40,6 +41,8 @@ class ReplayWorker {
       : loop_(loop), context_(context), checker_(volume_count), connections_(volume_count) {}
 
   Task<Result<>> ConnectVolume(size_t volume_index, NbdEndpoint endpoint);
+  // Sends one checked request now. Requires that its volume is connected.
+  Task<ReplayedRequest> SendRequest(WorkloadRequest request);
   // Completes when the workload's duration has passed and every request has its reply.
   Task<Result<>> SendRequests(Workload& workload, TimePoint start_time);
 
@@ -55,6 +58,7 @@ class ReplayWorker {
   ReplayContext& context_;
   ReadChecker checker_;
   std::vector<std::unique_ptr<NbdClient>> connections_;  // Null for another worker's volume.
+  std::deque<Semaphore> queue_slots_;  // By volume index.
   TimePoint start_time_;
   Semaphore bytes_in_flight_{kMaxBytesInFlight};
   TaskScope request_scope_;

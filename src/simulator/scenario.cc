@@ -18,7 +18,6 @@ constexpr double kShedPercent = 30;
 constexpr uint32_t kMaxRackSize = 30;
 constexpr uint32_t kMinRackCount = 3;
 constexpr uint32_t kProviderVolumesPerServer = 50;
-constexpr uint32_t kGuestQueueDepth = 16;
 constexpr double kProviderLoadFactor = 1.5;
 constexpr double kImportBytesPerSecondPerServer = 2e6;
 
@@ -159,7 +158,7 @@ Result<Scenario> MakeNamedScenario(std::string_view name, const Config& config,
   Scenario scenario{.config = config, .node_count = options.node_count, .seed = options.seed};
   SPINDOWN_ASSIGN_OR_RETURN(
       scenario.workload, MakeNamedWorkload(definition ? definition->workload_name : name, options));
-  if (options.volumes_per_server > 0) scenario.max_queue_depth = kGuestQueueDepth;
+  scenario.max_queue_depth = scenario.workload->description().GetMaxQueueDepth();
   if (definition != nullptr) definition->build(scenario, options);
   return scenario;
 }

@@ -14,6 +14,7 @@
 namespace spindown {
 
 inline constexpr uint64_t kMaxWorkloadRequestSize = 32 * kMiB;
+inline constexpr uint32_t kGuestQueueDepth = 16;
 
 struct WorkloadVolume {
   std::string name;
@@ -38,6 +39,11 @@ struct WorkloadDescription {
   // The start of the run on the clock of the trace and of its event file. 0 without a trace.
   int64_t origin_timestamp_us = 0;
   uint32_t volumes_per_server = 0;  // See SyntheticOptions.
+
+  // Of the client of each volume.
+  uint32_t GetMaxQueueDepth() const {
+    return volumes_per_server > 0 ? kGuestQueueDepth : UINT32_MAX;
+  }
 };
 
 // A deterministic, open-loop stream of requests.
