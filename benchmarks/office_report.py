@@ -111,6 +111,8 @@ def summarize_requests(window: Window) -> dict[str, float]:
         "Write p50": get_percentile_ms(writes, 50),
         "Write p99": get_percentile_ms(writes, 99),
         "Longest write": get_percentile_ms(writes, 100),
+        "Read p99 from the send": get_percentile_ms(window.merge_histograms("read_service_times"), 99),
+        "Write p99 from the send": get_percentile_ms(window.merge_histograms("write_service_times"), 99),
         "Send delay p99": get_percentile_ms(window.merge_histograms("send_delays"), 99),
         "Failed": sum(interval["failed_count"] for interval in window.intervals),
         "Stale": sum(interval["stale_count"] for interval in window.intervals),

@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OfficeShardOptions, node_count, 
 
 namespace {
 
-constexpr std::chrono::seconds kIntervalDuration = 10s;
+constexpr std::chrono::seconds kIntervalDuration = 30s;
 
 // Counts by the upper bound of their bucket, in microseconds.
 using Histogram = std::map<uint64_t, uint64_t>;
@@ -33,16 +33,18 @@ using Histogram = std::map<uint64_t, uint64_t>;
 struct Interval {
   Histogram reads;
   Histogram writes;
+  Histogram read_service_times;
+  Histogram write_service_times;
   Histogram send_delays;
   uint64_t failed_count = 0;
   uint64_t stale_count = 0;
 };
 
-// Rounds up to a multiple of 0.1 ms that has 8 significant bits.
+// Rounds up to a multiple of 0.1 ms that has 6 significant bits.
 uint64_t GetBucketBound(Duration latency) {
   constexpr uint64_t kUnitMicroseconds = 100;
   const uint64_t unit_count = (latency / 1us / kUnitMicroseconds) + 1;
-  return kUnitMicroseconds * AlignUp(unit_count, uint64_t{1} << std::bit_width(unit_count >> 8));
+  return kUnitMicroseconds * AlignUp(unit_count, uint64_t{1} << std::bit_width(unit_count >> 6));
 }
 
 class IntervalPrinter {
@@ -52,6 +54,8 @@ class IntervalPrinter {
     Interval& interval = intervals_[start_second];
     Histogram& latencies = replayed.request.is_write ? interval.writes : interval.reads;
     ++latencies[GetBucketBound(replayed.latency)];
+    Histogram& service_times = replayed.request.is_write ? interval.write_service_times : interval.read_service_times;
+    ++service_times[GetBucketBound(replayed.service_time)];
     ++interval.send_delays[GetBucketBound(replayed.send_delay)];
     if (!replayed.has_succeeded) ++interval.failed_count;
     if (replayed.is_stale) ++interval.stale_count;
@@ -62,7 +66,9 @@ class IntervalPrinter {
       const nlohmann::json line = {{"start_second", start_second},
                                    {"reads", interval.reads},
                                    {"writes", interval.writes},
-                                   {"send_delays", interval.send_delays},
+                                   {"read_service_times", interval.read_service_times},
+{"write_service_times", interval.write_service_times},
+{"send_delays", interval.send_delays},
                                    {"failed_count", interval.failed_count},
                                    {"stale_count", interval.stale_count}};
       std::cout << line << '\n' << std::flush;

@@ -58,6 +58,11 @@ Controller::Controller(ControllerOptions options)
   tasks_.Spawn(RunHistories());
 }
 
+std::optional<Transaction> Controller::BuildRenewal() const {
+  if (leader_ == nullptr || history_guard_.has_ended()) return std::nullopt;
+  return history_guard_.AddMarkerComparisons(election_.BuildRenewal());
+}
+
 // A controller stays available to report a rollback, so it discards its state and does not exit.
 Task<> Controller::RunHistories() {
   for (;;) {

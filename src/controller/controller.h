@@ -24,6 +24,8 @@ class Controller {
   // Not empty if the metadata store was rolled back, so that no controller leads.
   const std::string& refusal() const { return election_.refusal(); }
   const std::string& api_url() const { return options_.api_url; }
+  // The transaction that renews this controller's term. Nothing on a standby.
+  std::optional<Transaction> BuildRenewal() const;
 
  private:
   template <typename Request>

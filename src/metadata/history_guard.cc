@@ -127,17 +127,20 @@ Task<Result<std::vector<KeyValue>>> HistoryGuard::ListModified(std::string prefi
   co_return entries;
 }
 
+Transaction HistoryGuard::AddMarkerComparisons(Transaction transaction) const {
+  for (size_t index = 0; index < markers_.size(); ++index) {
+    if (index == kRollbackIndex && !node_) continue;
+    transaction.comparisons.push_back(
+        {markers_[index].key, markers_[index].revision, index == kRenewalIndex});
+  }
+  return transaction;
+}
+
 Task<Result<Revision>> HistoryGuard::Commit(Transaction transaction) {
   while (!has_ended_) {
     if (markers_.empty()) co_return co_await store_.Commit(std::move(transaction));
     const Revision leader_revision = markers_[kLeaderIndex].revision;
-    Transaction guarded = transaction;
-    for (size_t index = 0; index < markers_.size(); ++index) {
-      if (index == kRollbackIndex && !node_) continue;
-      guarded.comparisons.push_back(
-          {markers_[index].key, markers_[index].revision, index == kRenewalIndex});
-    }
-    const Result<Revision> revision = co_await store_.Commit(std::move(guarded));
+    const Result<Revision> revision = co_await store_.Commit(AddMarkerComparisons(transaction));
     if (revision) {
       Markers committed = markers_;
       for (const auto& [key, value] : transaction.puts) {

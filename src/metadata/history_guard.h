@@ -33,6 +33,10 @@ class HistoryGuard final : public MetadataStore {
                                                    Revision min_revision) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
+  // Returns `transaction` with the comparisons that Commit would add now.
+  Transaction AddMarkerComparisons(Transaction transaction) const;
+  bool has_ended() const { return has_ended_; }
+
   // Completes, with kPermissionDenied, once the history has ended and the store belongs to this
   // cluster. If that store was rolled back, it has a RollbackRecord by then.
   Task<Result<>> WaitForHistoryEnd();

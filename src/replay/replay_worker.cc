@@ -62,6 +62,7 @@ Task<> ReplayWorker::RunRequest(WorkloadRequest request, Semaphore::Permit /*per
 
 Task<ReplayedRequest> ReplayWorker::SendRequest(WorkloadRequest request) {
   const auto [scheduled_time, volume_index, is_write, range] = request;
+  const TimePoint send_time = loop_.clock().GetTime();
   NbdClient& connection = *connections_[volume_index];
   Result<Payload> reply;
   bool is_stale = false;
@@ -75,7 +76,7 @@ Task<ReplayedRequest> ReplayWorker::SendRequest(WorkloadRequest request) {
     is_stale = reply && !checker_.CheckRead(volume_index, range.offset, lower_bounds,
                                             IdentifySectors(range.offset, *reply));
   }
-  co_return ReplayedRequest{.request = request, .has_succeeded = reply.has_value(), .is_stale = is_stale};
+  co_return ReplayedRequest{.request = request, .service_time = loop_.clock().GetTime() - send_time, .has_succeeded = reply.has_value(), .is_stale = is_stale};
 }
 
 }  // namespace spindown

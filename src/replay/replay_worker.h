@@ -17,6 +17,7 @@ struct ReplayedRequest {
   WorkloadRequest request;
   Duration send_delay{};  // From the scheduled time. It is part of the latency.
   Duration latency{};
+  Duration service_time{};  // From the send, which also waits for a slot of the volume's queue.
   bool has_succeeded = false;
   bool is_stale = false;
 };

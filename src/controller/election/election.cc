@@ -93,12 +93,15 @@ Task<> Election::HoldTerm() {
   leader_ = {};
 }
 
+Transaction Election::BuildRenewal() const {
+  return {.comparisons = {{MakeKey<LeaderRecord>(""), leader_.revision},
+                          {MakeKey<RollbackRecord>(""), 0}},
+          .puts = {{kRenewalKey, ""}}};
+}
+
 Task<> Election::RenewTerm(WaitQueue& term_ended) {
   const TimePoint start_time = runtime_.clock.GetTime();
-  const Result<Revision> renewed =
-      co_await metadata_.Commit({.comparisons = {{MakeKey<LeaderRecord>(""), leader_.revision},
-                                                 {MakeKey<RollbackRecord>(""), 0}},
-                                 .puts = {{kRenewalKey, ""}}});
+  const Result<Revision> renewed = co_await metadata_.Commit(BuildRenewal());
   if (HasError(renewed, ErrorCode::kConflict)) term_ended.NotifyAll();
   if (!renewed) co_return;
   if (!IsRecentlyRenewed()) renewed_since_ = runtime_.clock.GetTime();

@@ -24,6 +24,8 @@ class Election {
   Task<> Campaign();
   // Renews the term until another controller takes over. An outage of the store does not end it.
   Task<> HoldTerm();
+  // Requires that this process holds a term.
+  Transaction BuildRenewal() const;
   // Call it after the cancellation of either task.
   void ResetLeader() { leader_ = {}; }
 

@@ -1,5 +1,6 @@
 #include "runtime/posix/tls_context.h"
 
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
@@ -38,6 +39,18 @@ void SetOptions(SSL_CTX* context) {
   SSL_CTX_set_num_tickets(context, 0);
 }
 
+// Without a chain from the certificate's file, each handshake would verify the local certificate to
+// build one, and would send the root, which the peer has.
+void BuildChainOnce(SSL_CTX* context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  if (sk_X509_num(chain) > 0) return;
+  SSL_CTX_build_cert_chain(context,
+                           SSL_BUILD_CHAIN_FLAG_NO_ROOT | SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR);
+  ERR_clear_error();
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+}
+
 Result<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFiles& files) {
   std::shared_ptr<SSL_CTX> loaded(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* const context = loaded.get();
@@ -54,6 +67,7 @@ Result<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFiles& files) {
       SSL_CTX_check_private_key(context) != 1) {
     return MakeLoadError("private key", files.private_key);
   }
+  BuildChainOnce(context);
   return loaded;
 }
 
@@ -69,6 +83,10 @@ Result<TlsContext> TlsContext::Load(const TlsFiles& files) {
   auto state = std::make_shared<State>(files, ReadAllFiles(files));
   SPINDOWN_ASSIGN_OR_RETURN(state->context, LoadContext(files));
   return TlsContext(std::move(state));
+}
+
+TlsContext TlsContext::CopyForOtherThread() const {
+  return TlsContext(std::make_shared<State>(*state_));
 }
 
 SSL_CTX* TlsContext::GetCurrentHandle() const {

@@ -28,11 +28,14 @@ enum class ClientAuthentication {
   kMemberCertificate,  // Issued by the CA for kMemberDnsName.
 };
 
-// The credentials of one process, for both ends of TLS connections. Copies share them.
+// The credentials of one process, for both ends of TLS connections. Copies share them, and
+// must be used on one thread.
 class TlsContext {
  public:
   // Fails with kInvalidArgument if a file is unreadable or the key does not match the certificate.
   static Result<TlsContext> Load(const TlsFiles& files);
+
+  TlsContext CopyForOtherThread() const;
 
   // Returns the context for a new connection. Changed files are loaded once they are all valid.
   SSL_CTX* GetCurrentHandle() const;
