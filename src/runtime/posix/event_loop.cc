@@ -119,4 +119,11 @@ WorkerPool& EventLoop::GetResolverPool() {
   return *resolver_pool_;
 }
 
+WorkerPool* EventLoop::GetHandshakePool() {
+  if (!handshake_pool_ && handshake_thread_count_ > 0) {
+    handshake_pool_ = std::make_unique<WorkerPool>(*this, handshake_thread_count_);
+  }
+  return handshake_pool_.get();
+}
+
 }  // namespace spindown

@@ -136,6 +136,35 @@ TEST_F(TlsStreamTest, UpgradeAfterPlaintextAuthenticatesBothEnds) {
   EXPECT_TRUE(HasError(ReadAtServer(1), ErrorCode::kUnavailable));
 }
 
+TEST_F(TlsStreamTest, HandshakeOnWorkersAuthenticatesAndReleasesItsSocket) {
+  loop.set_handshake_thread_count(2);
+  RunHandshake(authority.IssueMemberCertificate("client"), ClientAuthentication::kMemberCertificate);
+  ASSERT_TRUE(client_status && server_status);
+  EXPECT_EQ(streams.server->GetPeerName(), "client");
+  CheckLargeTransfer();
+  CheckInputSurvivesSendError();
+}
+
+TEST_F(TlsStreamTest, HandshakeOnWorkersRejectsAMissingCertificate) {
+  loop.set_handshake_thread_count(2);
+  RunHandshake({.ca_certificate = server_files.ca_certificate},
+               ClientAuthentication::kMemberCertificate);
+  EXPECT_TRUE(HasError(server_status, ErrorCode::kPermissionDenied));
+}
+
+TEST_F(TlsStreamTest, CancelledHandshakeOnAWorkerClosesTheConnection) {
+  loop.set_handshake_thread_count(1);
+  const auto connect_client = [&]() -> Task<> {
+    client_status = co_await streams.client->ConnectTls(TlsContext::Load(server_files).value());
+  };
+  TaskScope scope;
+  scope.Spawn(connect_client());
+  scope.CancelAll();
+  streams.client.reset();
+
+  EXPECT_TRUE(HasError(ReadAtServer(kMiB), ErrorCode::kUnavailable));
+}
+
 TEST_F(TlsStreamTest, InputSurvivesSendError) {
   RunHandshake(server_files, ClientAuthentication::kNone);
   CheckInputSurvivesSendError();

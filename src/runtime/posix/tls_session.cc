@@ -1,5 +1,6 @@
 #include "runtime/posix/tls_session.h"
 
+#include <fcntl.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -83,6 +84,16 @@ TlsSession TlsSession::CreateClient(const TlsContext& context, int socket,
   return session;
 }
 
+Result<> TlsSession::DuplicateHandshakeSocket() {
+  handshake_socket_ = FileDescriptor(fcntl(SSL_get_fd(ssl_.get()), F_DUPFD_CLOEXEC, 0));
+  if (!handshake_socket_.is_valid()) {
+    return MakeError(ErrorCode::kUnavailable, "cannot duplicate the socket for a TLS handshake: {}",
+                     std::generic_category().message(errno));
+  }
+  SPINDOWN_CHECK(SSL_set_fd(ssl_.get(), handshake_socket_.value()) == 1);
+  return {};
+}
+
 Result<TlsSession::HandshakeState> TlsSession::ContinueHandshake() {
   ERR_clear_error();
   switch (SSL_get_error(ssl_.get(), SSL_do_handshake(ssl_.get()))) {
@@ -94,6 +105,7 @@ Result<TlsSession::HandshakeState> TlsSession::ContinueHandshake() {
       SPINDOWN_RETURN_IF_ERROR(VerifyServerName());
       BIO* const bio = socket_->CreateBio();
       SSL_set_bio(ssl_.get(), bio, bio);
+      handshake_socket_ = FileDescriptor();
       return HandshakeState::kComplete;
     }
     default:

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/posix/buffered_tls_socket.h"
+#include "runtime/posix/file_descriptor.h"
 #include "runtime/posix/tls_context.h"
 
 namespace spindown {
@@ -24,6 +25,9 @@ class TlsSession {
                                  ClientAuthentication authentication);
   static TlsSession CreateClient(const TlsContext& context, int socket, std::string server_host);
 
+  // Lets the handshake use its own descriptor of the socket, so that ContinueHandshake may run on
+  // another thread while the owner closes the socket.
+  Result<> DuplicateHandshakeSocket();
   // Advances the handshake as far as the socket allows. Fails with kPermissionDenied.
   Result<HandshakeState> ContinueHandshake();
   std::string GetPeerName() const;
@@ -53,6 +57,7 @@ class TlsSession {
   Result<> CheckLastRead() const;
 
   std::unique_ptr<BufferedTlsSocket> socket_;  // Used after the handshake.
+  FileDescriptor handshake_socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::string server_host_;  // Empty in a server.
   Result<> read_status_;
