@@ -252,7 +252,9 @@ class OfficePeak:
 
     def _create_snapshots(self) -> None:
         bodies = [{"snapshots": [f"{volume['name']}@peak"]} for volume in self._list_volumes()]
-        self._run_phase("Snapshot", partial(self._api.send_request, "POST", "/v1/snapshots"), bodies)
+        self._run_phase(
+            "Snapshot", partial(self._api.send_request, "POST", "/v1/snapshots"), bodies
+        )
 
 
 def main() -> None:

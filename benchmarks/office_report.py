@@ -111,8 +111,12 @@ def summarize_requests(window: Window) -> dict[str, float]:
         "Write p50": get_percentile_ms(writes, 50),
         "Write p99": get_percentile_ms(writes, 99),
         "Longest write": get_percentile_ms(writes, 100),
-        "Read p99 from the send": get_percentile_ms(window.merge_histograms("read_service_times"), 99),
-        "Write p99 from the send": get_percentile_ms(window.merge_histograms("write_service_times"), 99),
+        "Read p99 from the send": get_percentile_ms(
+            window.merge_histograms("read_service_times"), 99
+        ),
+        "Write p99 from the send": get_percentile_ms(
+            window.merge_histograms("write_service_times"), 99
+        ),
         "Send delay p99": get_percentile_ms(window.merge_histograms("send_delays"), 99),
         "Failed": sum(interval["failed_count"] for interval in window.intervals),
         "Stale": sum(interval["stale_count"] for interval in window.intervals),
@@ -202,7 +206,7 @@ def print_slowest_hosts(windows_by_host: dict[str, Window]) -> None:
     }
     columns = {title: [row[title] for row in rows.values()] for title in next(iter(rows.values()))}
     print_header(["Client's host", *columns])
-    print_row(["Median", *map(statistics.median, columns.values())])
+    print_row(["Median", *(statistics.median(values) for values in columns.values())])
     for host in sorted(rows, key=lambda host: -rows[host]["Slow reads, %"])[:SLOWEST_HOST_COUNT]:
         print_row([host, *rows[host].values()])
 

@@ -2,8 +2,8 @@
 //
 // JSON has the fields of OfficeShardOptions. `volumes` prints the volumes of all shards. `run` also
 // needs "uri_format", with {} for a volume's name, "attach_unix_time" and "start_unix_time". It
-// attaches and writes the new volumes of one shard at once, and prints their times as a line of JSON.
-// It then sends the requests, checks every read, and prints one line for each Interval.
+// attaches and writes the new volumes of one shard at once, and prints their times as a line of
+// JSON. It then sends the requests, checks every read, and prints one line for each Interval.
 
 #include <nlohmann/json.hpp>
 
@@ -54,7 +54,8 @@ class IntervalPrinter {
     Interval& interval = intervals_[start_second];
     Histogram& latencies = replayed.request.is_write ? interval.writes : interval.reads;
     ++latencies[GetBucketBound(replayed.latency)];
-    Histogram& service_times = replayed.request.is_write ? interval.write_service_times : interval.read_service_times;
+    Histogram& service_times =
+        replayed.request.is_write ? interval.write_service_times : interval.read_service_times;
     ++service_times[GetBucketBound(replayed.service_time)];
     ++interval.send_delays[GetBucketBound(replayed.send_delay)];
     if (!replayed.has_succeeded) ++interval.failed_count;
@@ -67,8 +68,8 @@ class IntervalPrinter {
                                    {"reads", interval.reads},
                                    {"writes", interval.writes},
                                    {"read_service_times", interval.read_service_times},
-{"write_service_times", interval.write_service_times},
-{"send_delays", interval.send_delays},
+                                   {"write_service_times", interval.write_service_times},
+                                   {"send_delays", interval.send_delays},
                                    {"failed_count", interval.failed_count},
                                    {"stale_count", interval.stale_count}};
       std::cout << line << '\n' << std::flush;
@@ -127,7 +128,8 @@ Result<> RunShard(const nlohmann::json& parameters) {
   EventLoop loop;
   ReplayWorker worker(loop, context, volumes.size());
   const std::string uri_format = parameters.at("uri_format");
-  AttachPhase attach{.start_time = ConvertUnixTime(loop.clock(), parameters.at("attach_unix_time"))};
+  AttachPhase attach{.start_time =
+                         ConvertUnixTime(loop.clock(), parameters.at("attach_unix_time"))};
   TaskScope scope;
   for (uint32_t index = 0; index < volumes.size(); ++index) {
     if (!options.volume_names.contains(volumes[index].name)) continue;

@@ -56,7 +56,7 @@ std::unique_ptr<Workload> MakeOfficeShard(const OfficeShardOptions& options) {
                              .seed = options.seed,
                              .calendar_start = kCalendarStart,
                              .duration = std::ssize(options.load_factors) * 1min,
- .volumes_per_server = options.volumes_per_server};
+                             .volumes_per_server = options.volumes_per_server};
   SyntheticModel model = MakeOfficeModel(synthetic, std::bind_front(GetShardActivity, options));
   for (size_t index = 0; index < model.guests.size(); ++index) {
     if (!options.volume_names.contains(model.volumes[index].name)) model.guests[index] = {};

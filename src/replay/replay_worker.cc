@@ -76,7 +76,10 @@ Task<ReplayedRequest> ReplayWorker::SendRequest(WorkloadRequest request) {
     is_stale = reply && !checker_.CheckRead(volume_index, range.offset, lower_bounds,
                                             IdentifySectors(range.offset, *reply));
   }
-  co_return ReplayedRequest{.request = request, .service_time = loop_.clock().GetTime() - send_time, .has_succeeded = reply.has_value(), .is_stale = is_stale};
+  co_return ReplayedRequest{.request = request,
+                            .service_time = loop_.clock().GetTime() - send_time,
+                            .has_succeeded = reply.has_value(),
+                            .is_stale = is_stale};
 }
 
 }  // namespace spindown

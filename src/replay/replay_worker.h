@@ -59,7 +59,7 @@ class ReplayWorker {
   ReplayContext& context_;
   ReadChecker checker_;
   std::vector<std::unique_ptr<NbdClient>> connections_;  // Null for another worker's volume.
-  std::deque<Semaphore> queue_slots_;  // By volume index.
+  std::deque<Semaphore> queue_slots_;                    // By volume index.
   TimePoint start_time_;
   Semaphore bytes_in_flight_{kMaxBytesInFlight};
   TaskScope request_scope_;

@@ -41,6 +41,8 @@ def test_stall_causes_no_election_and_a_hang_does(start_cluster):
     def count_elections():
         return sum(log.count("leader_elected") for log in cluster.read_logs().values())
 
+    wait_until(lambda: cluster.get_status()["standby_urls"], "the leader knows its standby")
+    time.sleep(ELECTION_TIMEOUT_SECONDS / 4)  # The renewal thread learns of the term by polling.
     leader_name = get_leader_process_name(cluster)
     election_count = count_elections()
     with stop_main_thread(cluster.get_process_id(leader_name)):

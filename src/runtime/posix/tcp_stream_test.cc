@@ -138,7 +138,8 @@ TEST_F(TlsStreamTest, UpgradeAfterPlaintextAuthenticatesBothEnds) {
 
 TEST_F(TlsStreamTest, HandshakeOnWorkersAuthenticatesAndReleasesItsSocket) {
   loop.set_handshake_thread_count(2);
-  RunHandshake(authority.IssueMemberCertificate("client"), ClientAuthentication::kMemberCertificate);
+  RunHandshake(authority.IssueMemberCertificate("client"),
+               ClientAuthentication::kMemberCertificate);
   ASSERT_TRUE(client_status && server_status);
   EXPECT_EQ(streams.server->GetPeerName(), "client");
   CheckLargeTransfer();

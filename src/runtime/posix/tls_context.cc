@@ -43,7 +43,7 @@ void SetOptions(SSL_CTX* context) {
 // build one, and would send the root, which the peer has.
 void BuildChainOnce(SSL_CTX* context) {
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   if (sk_X509_num(chain) > 0) return;
   SSL_CTX_build_cert_chain(context,
                            SSL_BUILD_CHAIN_FLAG_NO_ROOT | SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR);
