@@ -1,25 +1,27 @@
 """Measures the load on etcd, and the needless failovers, of a cluster with thousands of volumes.
 
-The phases create the volumes, attach a client to each at once, idle, write, and kill the node with
-the most managers and then the leader. Every read is verified.
+The phases create the volumes, attach a client to each at once, idle, write, kill the node with the
+most managers and then the leader, and restart the cluster. Every read is verified.
 """
 
 import argparse
-import asyncio
 import json
+import random
 import re
-import resource
 import signal
 import ssl
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import urlopen
 
-from benchmarks.attached_clients import CLIENT_ERRORS, AttachedClient, attach_client
+from benchmarks import attached_clients
+from benchmarks.attached_clients import BLOCK_SIZE, ClientOperation, ClientPool, OperationResult
 from benchmarks.failover import ETCD_PORT_OFFSETS
 from benchmarks.processes import get_cpu_seconds
 from benchmarks.systems import run_cluster
@@ -31,11 +33,17 @@ from harness.ports import reserve_ports
 
 DISKS_PER_NODE = 12
 RACK_COUNT = 3
-VOLUME_SIZE = 10 << 30
+VOLUME_SIZE = 4 << 30
 CONCURRENT_CREATION_COUNT = 128
-WRITE_INTERVAL_SECONDS = 10
 PHASE_TIMEOUT_SECONDS = 120
 COUNTED_EVENTS = ("manager_failover", "manager_handover", "link_failed", "node_failed")
+# The name of the PID files, by the role's title.
+PROCESS_PATTERNS = {
+    "etcd": "etcd[0-9]",
+    "Nodes": "n[0-9]*",
+    "Gateways": "gateway*",
+    "Controllers": "controller*",
+}
 COLUMNS = (
     "Phase",
     "Operations",
@@ -44,7 +52,7 @@ COLUMNS = (
     "90%, s",
     "All, s",
     "etcd requests",
-    "etcd CPU, s",
+    *(f"{role} CPU, s" for role in PROCESS_PATTERNS),
     "Failovers",
     "Handovers",
     "Broken links",
@@ -61,16 +69,24 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--gateways", type=int, default=4, help="share the clients equally")
     parser.add_argument("--volumes", type=int, default=2400, help="each gets one client")
     parser.add_argument("--seconds", type=float, default=30, help="of each steady phase")
+    parser.add_argument(
+        "--write-intervals",
+        type=float,
+        nargs=2,
+        default=(10, 10),
+        metavar=("MIN", "MAX"),
+        help="each client draws its seconds between writes from this range",
+    )
     return parser.parse_args()
 
 
 class MetadataLoadBenchmark:
-    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace, pool: ClientPool) -> None:
         self.cluster = cluster
         self.arguments = arguments
+        self.pool = pool
         self.api = ApiClient(cluster)
-        self.clients: dict[int, AttachedClient] = {}
-        self.etcd_process_ids = [cluster.get_process_id(name) for name in ETCD_PORT_OFFSETS]
+        self.attached_indexes: set[int] = set()
         base_port = json.loads((cluster.directory / "cluster.json").read_text())[
             "internal_base_port"
         ]
@@ -85,103 +101,138 @@ class MetadataLoadBenchmark:
             credentials / "member-cert.pem", credentials / "member-key.pem"
         )
 
-    def count_etcd_requests(self) -> float:
+    def count_etcd_requests(self) -> int:
         request_count = 0.0
         for url in self.etcd_urls:
             with urlopen(f"{url}/metrics", context=self.etcd_tls) as response:
                 metrics = response.read().decode()
             pattern = r'^grpc_server_started_total\{.*etcdserverpb\.KV".* (\S+)$'
             request_count += sum(map(float, re.findall(pattern, metrics, re.MULTILINE)))
-        return request_count
+        return round(request_count)
 
-    def read_counters(self) -> list[float]:
-        """Return the cumulative values of the columns from "etcd requests"."""
+    def read_counters(self) -> list[Counter[object]]:
+        """Return the cumulative values of the columns from "etcd requests", by their source."""
+        etcd_process_id = self.cluster.get_process_id("etcd1")
+        counters: list[Counter[object]] = [Counter({etcd_process_id: self.count_etcd_requests()})]
+        pid_paths = [
+            path
+            for pattern in ("*/*.pid", "*/*/*.pid")
+            for path in self.cluster.directory.glob(pattern)
+        ]
+        for pattern in PROCESS_PATTERNS.values():
+            counters.append(Counter())
+            for path in filter(lambda path: path.match(f"{pattern}.pid"), pid_paths):
+                with suppress(OSError, ValueError):  # The process has exited.
+                    process_id = int(path.read_text())
+                    counters[-1][process_id] = round(1000 * get_cpu_seconds([process_id]))
         event_counts: Counter[str] = Counter()
         for path in self.cluster.directory.glob("logs/controller*.log*"):
             event_counts.update(re.findall(r"^\S+ info (\w+) ", path.read_text(), re.MULTILINE))
-        return [
-            self.count_etcd_requests(),
-            get_cpu_seconds(self.etcd_process_ids),
-            *(event_counts[event] for event in COUNTED_EVENTS),
-        ]
+        return counters + [Counter({event: event_counts[event]}) for event in COUNTED_EVENTS]
 
-    async def run_phase(
+    def run_phase(
         self,
         name: str,
-        operation: Callable[[int], Awaitable[object]],
+        run_operations: Callable[[], list[OperationResult]],
+        prepare: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Call prepare, time run_operations, and print a row."""
+        start_counters = self.read_counters()
+        prepare()
+        start_time = time.monotonic()
+        results = run_operations()
+        failed_indexes = {result.index for result in results if result.has_failed}
+        self.attached_indexes -= failed_indexes
+        seconds = sorted(result.end_time - start_time for result in results) or [0.0]
+        percentiles = [seconds[len(seconds) // 2], seconds[len(seconds) * 9 // 10], seconds[-1]]
+        counts: list[float] = [
+            (end - start).total() for start, end in zip(start_counters, self.read_counters())
+        ]
+        for index in range(1, 1 + len(PROCESS_PATTERNS)):
+            counts[index] /= 1000
+        print_row([name, len(results), len(failed_indexes), *percentiles, *counts])
+
+    def run_client_phase(
+        self,
+        name: str,
+        operation: ClientOperation,
         indexes: Iterable[int],
         killed_process: str | None = None,
-        timeout_seconds: float | None = PHASE_TIMEOUT_SECONDS,
     ) -> None:
-        """Run operation for all indexes at once, and print a row. A failure detaches its client."""
-        start_counters = self.read_counters()
-        start_time = time.monotonic()
-        if killed_process:
-            self.cluster.send_signal(killed_process, signal.SIGKILL)
-        failed_indexes = []
+        def kill_process() -> None:
+            if killed_process:
+                self.cluster.send_signal(killed_process, signal.SIGKILL)
 
-        async def measure_operation(index: int) -> float:
-            try:
-                await asyncio.wait_for(operation(index), timeout_seconds)
-            except CLIENT_ERRORS:
-                failed_indexes.append(index)
-                if client := self.clients.pop(index, None):
-                    client.writer.close()
-            return time.monotonic() - start_time
+        timeout_seconds = self.arguments.seconds + PHASE_TIMEOUT_SECONDS
+        run_operations = partial(self.pool.run_operation, operation, indexes, timeout_seconds)
+        self.run_phase(name, run_operations, kill_process)
 
-        seconds = sorted(await asyncio.gather(*map(measure_operation, list(indexes)))) or [0.0]
-        percentiles = [seconds[len(seconds) // 2], seconds[len(seconds) * 9 // 10], seconds[-1]]
-        counts = [end - start for start, end in zip(start_counters, self.read_counters())]
-        print_row([name, len(seconds), len(failed_indexes), *percentiles, *counts])
+    def run_single_phase(
+        self, name: str, operation: Callable[[], None], prepare: Callable[[], None] = lambda: None
+    ) -> None:
+        def run_operation() -> list[OperationResult]:
+            operation()
+            return [OperationResult(0, time.monotonic())]
 
-    def create_volume(self, index: int) -> None:
+        self.run_phase(name, run_operation, prepare)
+
+    def create_volume(self, index: int) -> OperationResult:
         body = {"name": f"v{index}", "size_bytes": VOLUME_SIZE, "wait_until_awake": False}
         response = self.api.send_request("POST", "/v1/volumes", body)
-        if response.status not in (200, 201):
-            raise OSError(f"cannot create volume v{index}: {response.text}")
+        return OperationResult(index, time.monotonic(), response.status not in (200, 201))
 
-    async def attach_and_write(self, index: int) -> None:
-        port = self.cluster.base_port + index % self.arguments.gateways
-        self.clients[index] = await attach_client(port, f"v{index}")
-        await self.overwrite_block(index)
-
-    async def overwrite_block(self, index: int) -> None:
-        await self.clients[index].verify_and_overwrite_block()
-
-    async def run_load(self, index: int) -> None:
-        await self.clients[index].run_load(self.arguments.seconds, WRITE_INTERVAL_SECONDS)
-
-    async def run_idle_phase(self, name: str) -> None:
-        await self.run_phase(name, lambda _: asyncio.sleep(self.arguments.seconds), [0])
-
-    async def run_phases(self) -> None:
-        print_header(COLUMNS)
+    def create_volumes(self) -> None:
         indexes = range(self.arguments.volumes)
-        with ThreadPoolExecutor(CONCURRENT_CREATION_COUNT) as pool:
-            await self.run_phase(
-                "Create",
-                lambda index: asyncio.wrap_future(pool.submit(self.create_volume, index)),
-                indexes,
-                timeout_seconds=None,  # Each request has its own, which excludes the pool's queue.
-            )
-        await self.run_idle_phase("No client")
-        await self.run_phase("Attach, read and write", self.attach_and_write, indexes)
-        await self.run_phase("All write", self.run_load, self.clients)
+        with ThreadPoolExecutor(CONCURRENT_CREATION_COUNT) as threads:
+            self.run_phase("Create", lambda: list(threads.map(self.create_volume, indexes)))
 
+    def run_idle_phase(self, name: str) -> None:
+        self.run_single_phase(name, partial(time.sleep, self.arguments.seconds))
+
+    def attach_clients(self) -> None:
+        offset = BLOCK_SIZE * random.randrange(VOLUME_SIZE // BLOCK_SIZE)
+        attach = partial(
+            attached_clients.attach_and_write,
+            self.cluster.base_port,
+            self.arguments.gateways,
+            offset,
+        )
+        self.attached_indexes = set(range(self.arguments.volumes))
+        self.run_client_phase("Attach, read and write", attach, self.attached_indexes)
+
+    def run_load_phase(self, name: str, killed_process: str | None = None) -> None:
+        load = partial(
+            attached_clients.run_load, self.arguments.seconds, self.arguments.write_intervals
+        )
+        self.run_client_phase(name, load, self.attached_indexes, killed_process)
+
+    def kill_busiest_node(self) -> None:
         volumes = self.cluster.run_json("volume", "list")["volumes"]
         managers = {int(volume["name"][1:]): volume["manager"] for volume in volumes}
         ((node, _),) = Counter(managers.values()).most_common(1)
-        managed_indexes = [index for index in self.clients if managers[index] == node]
-        await self.run_phase("Node killed", self.overwrite_block, managed_indexes, node)
-        await self.run_phase("All write after that", self.run_load, self.clients)
-        leader = get_leader_process_name(self.cluster)
-        await self.run_phase("Leader killed; all write", self.run_load, self.clients, leader)
+        indexes = [index for index in self.attached_indexes if managers[index] == node]
+        self.run_client_phase("Node killed", attached_clients.overwrite_block, indexes, node)
+
+    def restart_cluster(self) -> None:
+        self.pool.run_operation(
+            attached_clients.detach_client, self.attached_indexes, PHASE_TIMEOUT_SECONDS
+        )
+        self.run_single_phase("Cold start", self.cluster.start, prepare=self.cluster.stop)
+
+    def run_phases(self) -> None:
+        print_header(COLUMNS)
+        self.create_volumes()
+        self.run_idle_phase("No client")
+        self.attach_clients()
+        self.run_load_phase("All write")
+        self.kill_busiest_node()
+        self.run_load_phase("All write after that")
+        self.run_load_phase("Leader killed; all write", get_leader_process_name(self.cluster))
+        self.restart_cluster()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     with reserve_ports() as port, run_cluster(
         port,
         {},
@@ -190,8 +241,8 @@ def main() -> None:
         disks_per_node=DISKS_PER_NODE,
         racks=RACK_COUNT,
         gateways=arguments.gateways,
-    ) as cluster:
-        asyncio.run(MetadataLoadBenchmark(cluster, arguments).run_phases())
+    ) as cluster, closing(ClientPool(arguments.volumes)) as pool:
+        MetadataLoadBenchmark(cluster, arguments, pool).run_phases()
 
 
 if __name__ == "__main__":

@@ -48,6 +48,21 @@ Task<Result<std::optional<EtcdHistory>>> EtcdPeerClient::ReadHistory(std::string
   co_return scanner.GetHistory();
 }
 
+// The JSON gateway of etcd 3.4 has no route to HashKV, but the peer listener has one.
+Task<Result<uint32_t>> EtcdPeerClient::HashKeys(std::string address, Revision revision) {
+  constexpr Duration kTimeout = 30s;
+  const Result<HttpResponse> response = co_await http_->Send(
+      options_.GetPeerUrl(address),
+      {.target = "/members/hashkv", .body = json{{"revision", revision}}.dump()}, kTimeout);
+  if (!response) co_return ForwardError(response);
+  json parsed = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (response->status != 200 || !parsed.is_object() || !parsed["hash"].is_number_unsigned()) {
+    co_return MakeError(ErrorCode::kUnavailable, "member {} has no hash of revision {}: {}",
+                        address, revision, response->body);
+  }
+  co_return parsed["hash"].get<uint32_t>();
+}
+
 Task<Result<HttpResponse>> EtcdPeerClient::SendRequest(std::string address, HttpRequest request,
                                                        Duration timeout) {
   co_return co_await http_->Send(options_.credentials.MakeUrl(address), std::move(request),

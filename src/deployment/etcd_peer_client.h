@@ -10,6 +10,7 @@
 #include "deployment/etcd_maintenance.h"
 #include "deployment/etcd_member.h"
 #include "http/http_client.h"
+#include "metadata/metadata_store.h"
 
 namespace spindown {
 
@@ -36,6 +37,9 @@ class EtcdPeerClient {
   Task<Result<std::optional<EtcdHistory>>> GetWaitingHistory(std::string address);
   // Reads the history under the key prefix of `own` from a member with a quorum.
   Task<Result<std::optional<EtcdHistory>>> ReadHistory(std::string address, EtcdHistory own);
+  // Returns the CRC-32C over the keys that exist at `revision`, and over the uncompacted history up
+  // to it. It fails unless the member at `address` has applied `revision`.
+  Task<Result<uint32_t>> HashKeys(std::string address, Revision revision);
   // Sends `request` to the client listener at `address`.
   Task<Result<HttpResponse>> SendRequest(std::string address, HttpRequest request,
                                          Duration timeout);

@@ -32,7 +32,9 @@ constexpr Duration kWarningInterval = 5s;
 constexpr Duration kMinMarkerTimeout = 500ms;
 // A terminating leader otherwise waits seconds for a successor that is restarting too.
 constexpr Duration kTerminationTimeout = 300ms;
-constexpr int kPageSize = 1000;
+constexpr int kMaxPageSize = 1000;
+constexpr int kMinPageSize = 16;
+constexpr int kHashAttemptCount = 2;
 // The connections of waiting nodes and gateways must not exclude the other members.
 constexpr uint32_t kMaxConnectionCount = 16384;
 // Outside the key prefix of the metadata store.
@@ -180,11 +182,36 @@ class EtcdVerification {
 
   // Returns whether the member at `address` has the same keys as this one at `revision`.
   Task<Result<bool>> CompareKeys(std::string address, json revision) {
-    json request = {
-        {"key", "AA=="}, {"range_end", "AA=="}, {"limit", kPageSize}, {"revision", revision}};
+    // These linearizable reads also wait until both members have applied the marker.
+    const Result<bool> has_marker =
+        co_await CompareRange(address, {{"key", Base64Escape(kMarkerKey)}, {"revision", revision}});
+    if (!has_marker.value_or(false)) co_return has_marker;
+    if (co_await HasEqualHash(address, std::stoll(revision.get<std::string>()))) co_return true;
+    // A hash also covers superseded values, so different hashes do not prove different keys.
+    spdlog::warn("the hash of member {} does not match; comparing every key", address);
+    const Result<bool> is_equal = co_await CompareRange(
+        address,
+        {{"key", "AA=="}, {"range_end", "AA=="}, {"limit", page_size_}, {"revision", revision}});
+    // etcd limits a page only by its count, so large values can exceed a timeout or a size limit.
+    if (!is_equal) page_size_ = std::max(kMinPageSize, page_size_ / 2);
+    co_return is_equal;
+  }
+
+  Task<bool> HasEqualHash(std::string address, Revision revision) {
+    // A compaction between the two requests changes the hash.
+    for (int attempt = 0; attempt < kHashAttemptCount; ++attempt) {
+      const Result<uint32_t> peer_hash = co_await client_.HashKeys(address, revision);
+      const Result<uint32_t> hash = co_await client_.HashKeys(options_.listen_address, revision);
+      if (hash && peer_hash && *hash == *peer_hash) co_return true;
+    }
+    co_return false;
+  }
+
+  // Returns whether the member at `address` answers the range `request` like this one.
+  Task<Result<bool>> CompareRange(std::string address, json request) {
     while (true) {
       Result<json> peer_page = co_await client_.CallMethod(address, "kv/range", request);
-      // This read fails too if `revision` has been compacted in the meantime.
+      // This read fails too if the revision has been compacted in the meantime.
       Result<json> page = co_await client_.CallMethod(child_address_, "kv/range", request);
       if (!page) co_return ForwardError(page);
       if (!peer_page) {
@@ -209,6 +236,7 @@ class EtcdVerification {
   std::vector<std::string> peer_addresses_;
   EtcdPeerClient client_;
   int attempt_count_ = 1;
+  int page_size_ = kMaxPageSize;
 };
 
 }  // namespace
