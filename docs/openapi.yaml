@@ -376,6 +376,71 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/SnapshotList"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/snapshot-schedules:
+    get:
+      operationId: listSchedules
+      summary: The snapshot schedules, and their failures.
+      x-role: read-only
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ScheduleList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshot-schedules/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: setSchedule
+      summary: Create or replace a snapshot schedule.
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [interval_seconds, keep_count]
+              properties:
+                interval_seconds: {type: integer, minimum: 60, maximum: 31622400}
+                keep_count:
+                  type: integer
+                  minimum: 0
+                  maximum: 63
+                  description: 0 takes no snapshot, and deletes those of the schedule.
+                offset_seconds:
+                  type: integer
+                  minimum: 0
+                  default: 0
+                  description: Into each interval. Intervals count from Monday, 00:00 UTC.
+                spread_seconds:
+                  type: integer
+                  minimum: 0
+                  description: The volumes are distributed over this time. Default is the interval.
+                volumes:
+                  type: array
+                  minItems: 1
+                  maxItems: 64
+                  default: ["*"]
+                  items: {type: string, description: "A volume name, with the wildcards * and ?."}
+                excluded_volumes: {type: array, maxItems: 64, items: {type: string}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ScheduleList"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSchedule
+      summary: Delete a snapshot schedule. Its snapshots stay.
+      x-role: administrator
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/volumes/{name}/runs:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -1353,15 +1418,48 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [volume, name, size_bytes, creation_time, is_lost, nbd_uri]
+            required: [volume, name, size_bytes, creation_time, schedule, is_lost, nbd_uri]
             properties:
               volume: {type: string}
               name: {type: string}
               size_bytes: {type: integer}
               creation_time: {type: string, format: date-time}
+              schedule: {type: [string, "null"], description: The schedule that has taken it.}
               is_lost: {type: boolean, description: Its reads fail after a loss of data.}
               nbd_uri:
                 {type: [string, "null"], description: Never opens a later snapshot of this name.}
+    ScheduleList:
+      type: object
+      additionalProperties: false
+      required: [schedules, delay_seconds]
+      properties:
+        delay_seconds: {type: number, description: Wait of the oldest due work for its start.}
+        schedules:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, interval_seconds, offset_seconds, spread_seconds, keep_count, volumes,
+                       excluded_volumes, failed_volume_count, failures]
+            properties:
+              name: {type: string}
+              interval_seconds: {type: integer}
+              offset_seconds: {type: integer}
+              spread_seconds: {type: integer}
+              keep_count: {type: integer}
+              volumes: {type: array, items: {type: string}}
+              excluded_volumes: {type: array, items: {type: string}}
+              failed_volume_count: {type: integer, description: Their due snapshot has failed.}
+              failures:
+                type: array
+                maxItems: 20
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [volume, error]
+                  properties:
+                    volume: {type: string}
+                    error: {type: string}
     RunList:
       type: object
       required: [runs]

@@ -121,6 +121,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Volumes reserve over 85% of the disks in service.
+      - alert: SpindownScheduledSnapshotFailed
+        expr: spindown_schedule_failed_volumes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Volumes lack a scheduled snapshot.
+      - alert: SpindownScheduledSnapshotsLate
+        expr: spindown_schedule_delay_seconds > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Scheduled snapshots start over 10 minutes late.
       - alert: SpindownScrubOverdue
         expr: >
           (spindown_scrub_age_seconds > spindown_scrub_period_seconds

@@ -256,6 +256,23 @@ tests:
             exp_annotations: {summary: "A copy was not verified within the scrub period."}
   - interval: 1m
     input_series:
+      - {series: 'spindown_schedule_failed_volumes', values: 0x9 2x20}
+      - {series: 'spindown_schedule_delay_seconds', values: 0+60x30}
+    alert_rule_test:
+      - {alertname: SpindownScheduledSnapshotFailed, eval_time: 12m}
+      - {alertname: SpindownScheduledSnapshotsLate, eval_time: 12m}
+      - alertname: SpindownScheduledSnapshotFailed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Volumes lack a scheduled snapshot."}
+      - alertname: SpindownScheduledSnapshotsLate
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Scheduled snapshots start over 10 minutes late."}
+  - interval: 1m
+    input_series:
       - {series: 'spindown_broken_links', values: _x9 2x9}
     alert_rule_test:
       - {alertname: SpindownLinkBroken, eval_time: 8m}

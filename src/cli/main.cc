@@ -22,6 +22,7 @@ void AddCommands(Command root) {
   AddStatusCommand(root);
   AddVolumeCommand(root);
   AddSnapshotCommand(root);
+  AddScheduleCommand(root);
   AddBackupCommand(root);
   AddPowerCommand(root);
   AddNodeCommand(root);

@@ -32,6 +32,7 @@
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/repair_scheduler.h"
 #include "controller/volumes/sleep_service.h"
+#include "controller/volumes/snapshot_scheduler.h"
 #include "controller/volumes/snapshot_service.h"
 #include "controller/volumes/unlisted_service.h"
 #include "controller/volumes/volume_service.h"
@@ -118,6 +119,9 @@ class Leader {
                                          CloneOptions options = {});
   // Completes when no copy from a clone's origin and no revert prevents a snapshot of the volume.
   Future<Result<>> WaitForCopy(VolumeId volume, Duration timeout);
+  // See SnapshotScheduler.
+  Future<Result<>> SetSnapshotSchedule(SnapshotSchedule schedule);
+  Future<Result<>> DeleteSnapshotSchedule(std::string name);
 
   // See UnlistedService.
   Future<Result<>> AdoptUnlistedVolume(AdoptionRequest request);
@@ -178,6 +182,7 @@ class Leader {
   const GatewayRegistry& gateways() const { return gateways_; }
   // The samples that nodes and gateways have reported in this term.
   const RequestProfile& profile() const { return profile_; }
+  const SnapshotScheduler& snapshot_scheduler() const { return snapshot_scheduler_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
   const StandbyRegistry& standbys() const { return standbys_; }
@@ -253,6 +258,7 @@ class Leader {
   ConnectionService connections_{environment_, store_, events_, cluster_, volumes_};
   SnapshotService snapshots_{environment_, store_,   events_,     cluster_,
                              planner_,     volumes_, connections_};
+  SnapshotScheduler snapshot_scheduler_{environment_, store_, events_, cluster_, limits_, snapshots_};
   UnlistedService unlisted_{environment_, store_, events_, cluster_, planner_, view_, creator_};
   SleepService sleeps_{environment_, store_, cluster_, planner_, view_, heartbeats_};
   EvacuationService evacuations_{environment_, store_,  events_, cluster_,

@@ -20,7 +20,10 @@ class SnapshotConnection final : public VolumeConnection {
                      std::vector<Snapshot> snapshots)
       : session_(std::move(session)),
         record_revision_(record_revision),
-        snapshots_(std::move(snapshots)) {}
+        snapshots_(std::move(snapshots)),
+        held_names_{snapshots_.back().name} {
+    hold_task_.Spawn(RenewHolds());
+  }
 
   VolumeId volume_id() const override { return session_->channel.volume(); }
   uint64_t size() const override { return snapshots_.back().size; }
@@ -61,11 +64,28 @@ class SnapshotConnection final : public VolumeConnection {
   Task<Result<std::vector<ByteRange>>> GetChanges(ByteRange range,
                                                   std::string base_snapshot_name) override {
     const auto base = std::ranges::find(snapshots_, base_snapshot_name, &Snapshot::name);
-    if (base != snapshots_.end()) return MapRange(range, base->version);
-    return VolumeConnection::GetChanges(range, std::move(base_snapshot_name));
+    if (base == snapshots_.end()) {
+      return VolumeConnection::GetChanges(range, std::move(base_snapshot_name));
+    }
+    if (std::ranges::count(held_names_, base->name) == 0) {
+      held_names_.push_back(base->name);
+      hold_task_.CancelAll();
+      hold_task_.Spawn(RenewHolds());
+    }
+    return MapRange(range, base->version);
   }
 
  private:
+  Task<> RenewHolds() {
+    constexpr RetryPolicy kPolicy{.first_attempt_timeout = kFirstReadTimeout};
+    for (;; co_await session_->runtime.model_clock.SleepFor(HoldSnapshotsRequest::kInterval)) {
+      const auto held = co_await session_->channel.Call(
+          HoldSnapshotsRequest{.record_revision = record_revision_, .snapshot_names = held_names_},
+          kPolicy);
+      if (HasError(held, ErrorCode::kNotFound)) co_return;
+    }
+  }
+
   template <typename Request>
   Task<Result<typename Request::Response>> CallManager(Request request, Duration timeout) {
     request.record_revision = record_revision_;
@@ -98,6 +118,8 @@ class SnapshotConnection final : public VolumeConnection {
   std::shared_ptr<VolumeSession> session_;
   Revision record_revision_;
   std::vector<Snapshot> snapshots_;
+  std::vector<std::string> held_names_;  // The opened one, and the bases of GetChanges.
+  TaskScope hold_task_;
 };
 
 }  // namespace

@@ -30,8 +30,16 @@ struct Snapshot {
   Version version;  // It has exactly the writes up to this version.
   uint64_t size = 0;
   WallTime creation_time;
+  std::string schedule_name;  // Empty unless a SnapshotSchedule has taken it.
 
   bool operator==(const Snapshot&) const = default;
+};
+
+// The slot for which a SnapshotSchedule has last taken a snapshot of a volume. It outlasts that
+// snapshot.
+struct SchedulePosition {
+  std::string schedule_name;
+  WallTime slot_time;
 };
 
 // While a volume has this intent, its manager restores the snapshot and delays client requests.

@@ -5,6 +5,7 @@
 #include "metadata/cluster_record.h"
 #include "metadata/feature_level.h"
 #include "metadata/settings_record.h"
+#include "metadata/snapshot_schedule_record.h"
 
 namespace spindown {
 namespace {
@@ -200,7 +201,7 @@ Task<> JournalReplicator::RefreshDeletions() {
 
 Task<> JournalReplicator::RefreshClusterRecords() {
   std::ignore =
-      co_await store_.GetBatch({MakeKey<FeatureLevelRecord>(""), MakeKey<SettingsRecord>("")});
+      co_await store_.GetBatch({MakeKey<FeatureLevelRecord>(""), MakeKey<SettingsRecord>(""), MakeKey<SnapshotScheduleRecord>("")});
 }
 
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {

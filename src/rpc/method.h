@@ -19,6 +19,8 @@ enum class Method : uint8_t {
   kRetainConnection = 7,  // In rpc/connection_messages.h.
 
   // To a manager: rpc/snapshot_messages.h.
+  kHoldSnapshots = 9,
+  kListSnapshotHolds = 10,
   kApplyRecord = 11,
   kBeginCut = 12,
   kEndCut = 13,

@@ -94,4 +94,33 @@ struct MapSnapshotRequest {
   std::string snapshot_name;  // As in ReadSnapshotRequest.
 };
 
+// A gateway repeats it for each open export of a snapshot. No schedule deletes the named snapshots
+// within kHoldTime. Both durations are model time.
+struct HoldSnapshotsRequest {
+  static constexpr Method kMethod = Method::kHoldSnapshots;
+  static constexpr Duration kInterval = 20s;
+  static constexpr Duration kHoldTime = 2min;
+  using Response = EmptyResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  int64_t record_revision = 0;
+  std::vector<std::string> snapshot_names;
+};
+
+struct ListSnapshotHoldsResponse {
+  std::vector<std::string> snapshot_names;
+};
+
+// A manager counts the snapshots that it has found at its start as held then, because it lacks the
+// holds of its predecessor.
+struct ListSnapshotHoldsRequest {
+  static constexpr Method kMethod = Method::kListSnapshotHolds;
+  using Response = ListSnapshotHoldsResponse;
+
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  int64_t record_revision = 0;
+};
+
 }  // namespace spindown

@@ -17,6 +17,7 @@ namespace spindown {
 namespace {
 
 constexpr std::chrono::days kMinCertificateLifetime{30};
+constexpr Duration kMaxScheduleDelay = 10min;
 constexpr double kMaxLogFill = 0.85;
 constexpr double kMaxPlacedFraction = 0.85;
 constexpr uint64_t kMaxDailySpinUpCount = 24;
@@ -175,6 +176,19 @@ std::optional<Duration> FindRelaxedLatency(const Leader& leader) {
   return latency > config.policy.target_latency ? std::optional(latency) : std::nullopt;
 }
 
+void AddScheduleAlerts(const SnapshotScheduler& scheduler, AlertList& alerts) {
+  if (!scheduler.failures().empty()) {
+    const SnapshotScheduler::Failure& example = scheduler.failures().begin()->second;
+    alerts.AddWarning("ScheduledSnapshotFailed", "Volumes lack a scheduled snapshot",
+                      fmt::format("{}, such as {} ({})", scheduler.failures().size(),
+                                  example.volume_name, example.message));
+  }
+  if (scheduler.GetDelay() > kMaxScheduleDelay) {
+    alerts.AddWarning("ScheduledSnapshotsLate", "Scheduled snapshots start late",
+                      fmt::format("by {} minutes", scheduler.GetDelay() / 1min));
+  }
+}
+
 void AddStorageAlerts(const Leader& leader, AlertList& alerts) {
   if (!leader.unlisted().ListVolumes().empty()) {
     alerts.AddWarning("UnlistedData", "Nodes hold data that no volume lists");
@@ -222,6 +236,7 @@ std::vector<Alert> ListAlerts(const Leader& leader, const EtcdHealth& etcd_healt
     }
   }
   AddStorageAlerts(leader, alerts);
+  AddScheduleAlerts(leader.snapshot_scheduler(), alerts);
   return alerts.TakeSorted();
 }
 

@@ -147,6 +147,13 @@ void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
                     capacity.placed_bytes);
 }
 
+void AddScheduleMetrics(MetricSet& metrics, const SnapshotScheduler& scheduler) {
+  metrics.AddSample("schedule_failed_volumes", "Volumes whose due snapshot has failed.",
+                    scheduler.failures().size());
+  metrics.AddSample("schedule_delay_seconds", "Wait of the oldest due snapshot for its start.",
+                    ToSeconds(scheduler.GetDelay()));
+}
+
 void AddScrubMetrics(MetricSet& metrics, const LeaderView& view) {
   const ScrubStatus scrub = GetScrubStatus(view);
   const WallTime now = view.environment.clock().GetWallTime();
@@ -219,6 +226,7 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
   metrics.AddSample("unlisted_volumes", "Former volumes whose data no volume lists.",
                     leader->unlisted().ListVolumes().size());
   AddScrubMetrics(metrics, leader->view());
+  AddScheduleMetrics(metrics, leader->snapshot_scheduler());
   AddGatewayMetrics(metrics, leader->gateways());
   size_t link_count = 0;
   for (const auto& [name, report] : leader->links().reports()) {

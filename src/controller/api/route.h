@@ -56,6 +56,7 @@ constexpr Route AcceptBody(Route route) {
 std::span<const Route> GetClusterRoutes();
 std::span<const Route> GetNodeRoutes();
 std::span<const Route> GetPowerRoutes();
+std::span<const Route> GetScheduleRoutes();
 std::span<const Route> GetSettingsRoutes();
 std::span<const Route> GetSnapshotRoutes();
 std::span<const Route> GetStaticFileRoutes();

@@ -21,6 +21,7 @@ ApiJson DescribeSnapshot(const Leader& leader, const SnapshotEntry& entry) {
           {"name", snapshot.name},
           {"size_bytes", snapshot.size},
           {"creation_time", FormatApiTime(snapshot.creation_time)},
+          {"schedule", snapshot.schedule_name.empty() ? ApiJson() : ApiJson(snapshot.schedule_name)},
           {"is_lost", IsSnapshotLost(volume, snapshot)},
           {"nbd_uri", uri ? ApiJson(*uri) : ApiJson()}};
 }

@@ -137,6 +137,8 @@ class ClusterState {
   std::map<NodeId, NodeEntry>& nodes() { return nodes_; }
   const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
   const std::map<VolumeId, VolumeEntry>& volumes() const { return volumes_; }
+  // The volumes whose record has a CloneOrigin.
+  const VolumeIdSet& copying_clone_ids() const { return copying_clone_ids_; }
   const FailureDomainMap& domains() const { return domains_; }
   // These return null for an unknown ID.
   const NodeEntry* FindNode(NodeId id) const {
@@ -231,6 +233,7 @@ class ClusterState {
   std::map<VolumeId, VolumeEntry> volumes_;
   absl::flat_hash_map<VolumeId, VolumeEntry*> volumes_by_id_;  // Never iterated.
   std::map<std::string, VolumeId, std::less<>> ids_by_name_;
+  VolumeIdSet copying_clone_ids_;
   std::deque<std::pair<VolumeChange, VolumeIdSet>> subscriptions_;
   Revision listed_state_revision_ = 0;  // The cache has every VolumeState up to this revision.
   VolumeReport deleted_volume_counters_;

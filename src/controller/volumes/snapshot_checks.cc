@@ -64,10 +64,10 @@ Result<> CheckNoSnapshot(const VolumeRecord& record) {
 
 Result<> CheckNoClone(const ClusterState& cluster, const VolumeRecord& origin,
                       std::optional<Version> version) {
-  if (origin.snapshots.empty()) return {};
-  for (const auto& [id, volume] : cluster.volumes()) {
+  for (const VolumeId id : cluster.copying_clone_ids()) {
+    const VolumeEntry& volume = cluster.volumes().at(id);
     const std::optional<CloneOrigin>& source = volume.record().clone_origin;
-    if (source && source->volume == origin.id &&
+    if (source->volume == origin.id &&
         version.value_or(source->version) == source->version) {
       return MakeError(ErrorCode::kConflict,
                        "the clone {} is still copying a snapshot of volume {}; wait, or delete it",

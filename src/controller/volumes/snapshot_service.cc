@@ -96,8 +96,14 @@ Task<Result<>> SnapshotService::CreateSnapshots(std::vector<SnapshotName> names)
   co_return {};
 }
 
+Task<Result<>> SnapshotService::CreateScheduledSnapshot(SnapshotName name, ScheduledCut scheduled) {
+  const std::vector names{std::move(name)};
+  const Duration hold_timeout = scheduled.is_retry ? kMaxHoldTimeout : kFirstHoldTimeout;
+  co_return co_await AttemptCut(names, hold_timeout, &scheduled);
+}
+
 Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& names,
-                                           Duration hold_timeout) {
+                                           Duration hold_timeout, const ScheduledCut* scheduled) {
   std::vector<std::string> volume_names;
   volume_names.reserve(names.size());
   for (const SnapshotName& name : names) volume_names.push_back(name.volume_name);
@@ -106,6 +112,9 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
   for (const SnapshotName& name : names) {
     const Result<const VolumeEntry*> volume = CheckNewSnapshot(cluster_, name);
     if (!volume) co_return ForwardError(volume);
+    if (scheduled != nullptr && (*volume)->id() != scheduled->volume) {
+      co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted", name.volume_name);
+    }
     volumes.push_back(*volume);
   }
   if (Result<> added = co_await AddStores(volumes); !added) co_return added;
@@ -118,12 +127,16 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
     VolumeRecord& record = records.emplace_back(volumes[index]->record());
     record.snapshots.push_back(
         {names[index].snapshot_name, cut->versions[index], record.size, time});
+    if (scheduled == nullptr) continue;
+    record.snapshots.back().schedule_name = scheduled->schedule_name;
+    record.schedule_positions = scheduled->positions;
   }
   const auto written = co_await cluster_.WriteVolumeRecords(std::move(records), cut->conditions);
   if (HasError(written, ErrorCode::kLimitExceeded)) {
     co_return MakeOversizedCutError(written.error());
   }
   if (!written) co_return MakeError(ErrorCode::kUnavailable, "{}", written.error().message);
+  if (scheduled != nullptr) co_return {};
   for (const SnapshotName& name : names) {
     events_.RecordEvent("snapshot_created", name.volume_name, name.Format());
   }

@@ -11,6 +11,14 @@
 
 namespace spindown {
 
+// What the commit of a scheduled snapshot also stores.
+struct ScheduledCut {
+  VolumeId volume = 0;
+  std::string schedule_name;
+  std::vector<SchedulePosition> positions;  // Replace those of the volume.
+  bool is_retry = false;
+};
+
 // The operations on snapshots; see Leader. It also enlarges the snapshot stores, and ends the cuts,
 // reverts and copies of clones that the managers report.
 class SnapshotService {
@@ -27,6 +35,8 @@ class SnapshotService {
         connections_(connections) {}
 
   Task<Result<>> CreateSnapshots(std::vector<SnapshotName> names);
+  // Makes one attempt, and records no event.
+  Task<Result<>> CreateScheduledSnapshot(SnapshotName name, ScheduledCut scheduled);
   Task<Result<>> DeleteSnapshot(SnapshotName name);
   Task<Result<>> StartRevert(SnapshotName name);
   Task<Result<VolumeId>> CloneSnapshot(SnapshotName name, std::string clone_name,
@@ -35,7 +45,8 @@ class SnapshotService {
 
  private:
   // It can be repeated after the errors of CutVolumes.
-  Task<Result<>> AttemptCut(const std::vector<SnapshotName>& names, Duration hold_timeout);
+  Task<Result<>> AttemptCut(const std::vector<SnapshotName>& names, Duration hold_timeout,
+ const ScheduledCut* scheduled = nullptr);
   // Gives each volume its first snapshot store, unless it has one.
   Task<Result<>> AddStores(std::span<const VolumeEntry* const> volumes);
   // Completes when the manager has applied the current record.

@@ -86,6 +86,8 @@ void VolumeSnapshots::ApplyRecord() {
   const VolumeRecord& record = volume_.record();
   listed_versions_.clear();
   for (const Snapshot& snapshot : record.snapshots) listed_versions_.push_back(snapshot.version);
+  std::erase_if(hold_end_times_,
+                [&](const auto& entry) { return record.FindSnapshot(entry.first) == nullptr; });
   cuts_.DropResolvedCuts();
   store_.SetSize(record.GetPlacedSize(kSnapshotStoreOffset));
   ApplyVersions();
@@ -102,6 +104,7 @@ void VolumeSnapshots::ApplyVersions() {
 }
 
 void VolumeSnapshots::StartServing() {
+  for (const Snapshot& snapshot : volume_.record().snapshots) HoldSnapshot(snapshot.name);
   store_.AddRecoveredWrites();
   preserver_.TrackRecoveredExcess();
   reverter_.SetIntent(revert_intent_);
@@ -210,6 +213,25 @@ Task<Result<MapSnapshotResponse>> VolumeSnapshots::Serve(MapSnapshotRequest requ
   co_await barrier_.Pass();
   if (!changes) co_return ForwardError(changes);
   co_return MapSnapshotResponse{*std::move(changes)};
+}
+
+void VolumeSnapshots::HoldSnapshot(const std::string& name) {
+  if (volume_.record().FindSnapshot(name) == nullptr) return;
+  hold_end_times_[name] = volume_.model_clock().GetTime() + HoldSnapshotsRequest::kHoldTime;
+}
+
+Task<Result<EmptyResponse>> VolumeSnapshots::Serve(HoldSnapshotsRequest request) {
+  for (const std::string& name : request.snapshot_names) HoldSnapshot(name);
+  co_return EmptyResponse{};
+}
+
+Task<Result<ListSnapshotHoldsResponse>> VolumeSnapshots::Serve(
+    ListSnapshotHoldsRequest /*request*/) {
+  ListSnapshotHoldsResponse response;
+  for (const auto& [name, end_time] : hold_end_times_) {
+    if (volume_.model_clock().GetTime() < end_time) response.snapshot_names.push_back(name);
+  }
+  co_return response;
 }
 
 }  // namespace spindown::manager

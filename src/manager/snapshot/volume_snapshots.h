@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "manager/snapshot/clone_copier.h"
@@ -49,9 +51,12 @@ class VolumeSnapshots {
   Task<Result<EndCutResponse>> Serve(EndCutRequest request) { return cuts_.EndCut(request); }
   Task<Result<ReadVolumeResponse>> Serve(ReadSnapshotRequest request);
   Task<Result<MapSnapshotResponse>> Serve(MapSnapshotRequest request);
+  Task<Result<EmptyResponse>> Serve(HoldSnapshotsRequest request);
+  Task<Result<ListSnapshotHoldsResponse>> Serve(ListSnapshotHoldsRequest request);
 
  private:
   void ApplyVersions();
+  void HoldSnapshot(const std::string& name);
   Task<> ReleaseRefusedRanges(const WritePath& write_path);
   // No client can overwrite the lost ranges of internal runs, so these do.
   Task<> RewriteLostRanges();
@@ -63,6 +68,7 @@ class VolumeSnapshots {
   // Of the last applied record. VolumeContext::record() can be newer, and not yet journaled twice.
   std::vector<Version> listed_versions_;
   std::optional<RevertIntent> revert_intent_;
+  std::map<std::string, TimePoint> hold_end_times_;  // By the name of a listed snapshot.
   MemoryCharge waiting_charge_;  // Of the requests in PrepareRange.
   BackgroundIo io_;
   DirectWriter direct_writer_;
