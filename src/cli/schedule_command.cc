@@ -16,7 +16,8 @@ constexpr std::array<std::pair<char, uint64_t>, 5> kUnitSeconds = {
     {{'w', 7 * 86400}, {'d', 86400}, {'h', 3600}, {'m', 60}, {'s', 1}}};
 
 struct ScheduleOptions : ClientOptions {
-  static constexpr const char* kNameHelp = "The schedule. The names of its snapshots start with it.";
+  static constexpr const char* kNameHelp =
+      "The schedule. The names of its snapshots start with it.";
 
   std::string name;
 };
@@ -52,14 +53,15 @@ std::string FormatSeconds(const ApiJson& value) {
 }
 
 void PrintSchedules(const ApiJson& response) {
-  fmt::print("{}", FormatTable(response.at("schedules"), {{"NAME", "name"},
-                                                          {"EVERY", "interval_seconds", FormatSeconds},
-                                                          {"OFFSET", "offset_seconds", FormatSeconds},
-                                                          {"SPREAD", "spread_seconds", FormatSeconds},
-                                                          {"KEEP", "keep_count"},
-                                                          {"VOLUMES", "volumes"},
-                                                          {"EXCLUDED", "excluded_volumes"},
-                                                          {"FAILED", "failed_volume_count"}}));
+  fmt::print("{}",
+             FormatTable(response.at("schedules"), {{"NAME", "name"},
+                                                    {"EVERY", "interval_seconds", FormatSeconds},
+                                                    {"OFFSET", "offset_seconds", FormatSeconds},
+                                                    {"SPREAD", "spread_seconds", FormatSeconds},
+                                                    {"KEEP", "keep_count"},
+                                                    {"VOLUMES", "volumes"},
+                                                    {"EXCLUDED", "excluded_volumes"},
+                                                    {"FAILED", "failed_volume_count"}}));
   for (const ApiJson& schedule : response.at("schedules")) {
     for (const ApiJson& failure : schedule.at("failures")) {
       fmt::print("{} fails for volume {}: {}\n", FormatValue(schedule.at("name")),
@@ -110,8 +112,9 @@ void AddScheduleCommand(Command root) {
   set.AddOption("--every", options.interval, "The interval, such as 15m, 6h, 1d or 1w.")
       .SetValueName("DURATION")
       .Require();
-  set.AddOption("--keep", options.keep_count,
-                "Snapshots to keep of each volume. 0 takes none, and deletes those of the schedule.")
+  set.AddOption(
+         "--keep", options.keep_count,
+         "Snapshots to keep of each volume. 0 takes none, and deletes those of the schedule.")
       .Require();
   set.AddOption("--offset", options.offset,
                 "Start of the snapshots in each interval. Intervals count from Monday, 00:00 UTC.")

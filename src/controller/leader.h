@@ -258,7 +258,8 @@ class Leader {
   ConnectionService connections_{environment_, store_, events_, cluster_, volumes_};
   SnapshotService snapshots_{environment_, store_,   events_,     cluster_,
                              planner_,     volumes_, connections_};
-  SnapshotScheduler snapshot_scheduler_{environment_, store_, events_, cluster_, limits_, snapshots_};
+  SnapshotScheduler snapshot_scheduler_{environment_, store_,  events_,
+                                        cluster_,     limits_, snapshots_};
   UnlistedService unlisted_{environment_, store_, events_, cluster_, planner_, view_, creator_};
   SleepService sleeps_{environment_, store_, cluster_, planner_, view_, heartbeats_};
   EvacuationService evacuations_{environment_, store_,  events_, cluster_,

@@ -1,2 +1,2 @@
-spindown_add_module(gateway DEPENDS spindown_connectivity spindown_metadata spindown_rpc
+spindown_add_module(gateway DEPENDS absl::cleanup spindown_connectivity spindown_metadata spindown_rpc
                             TEST_DEPENDS spindown_gateway_testing)

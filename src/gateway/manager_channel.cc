@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kOverdueAge = 500ms;
 constexpr Duration kWatchdogInterval = 200ms;
+constexpr int kMaxRefreshedChannelCount = 32;
 constexpr Duration kMinRefreshInterval = 50ms;
 constexpr Duration kMaxRefreshInterval = 1s;
 // The interval is this multiple of a read's latency, so that the refreshes of thousands of overdue
@@ -165,8 +166,15 @@ Task<> FailoverWatchdog::PollChannels() {
     co_await clock_.SleepFor(kWatchdogInterval);
     channels_.remove_if([](const ManagerChannel& channel) { return channel.calls_.empty(); });
     const TimePoint now = clock_.GetTime();
+    const auto is_overdue = [now](const ManagerChannel& channel) {
+      return now - channel.calls_.front().start_time >= kOverdueAge;
+    };
+    if (std::ranges::count_if(channels_, is_overdue) > kMaxRefreshedChannelCount) {
+      poll_requested_.NotifyAll();
+      continue;
+    }
     for (ManagerChannel& channel : channels_) {
-      if (now - channel.calls_.front().start_time >= kOverdueAge) channel.StartRouteRefresh();
+      if (is_overdue(channel)) channel.StartRouteRefresh();
     }
   }
 }

@@ -147,13 +147,16 @@ class ManagerChannel : public AutoUnlinkHook {
   TaskScope scope_;
 };
 
-// Makes each channel with an overdue call reread its EpochRecord. Arms no timer while idle.
+// Makes each channel with an overdue call reread its EpochRecord. If there are many, it requests
+// one poll of all epochs instead, so that an overload causes no further load. Arms no timer while
+// idle.
 class FailoverWatchdog {
  public:
   explicit FailoverWatchdog(Clock& clock);
 
   // Watches `channel` until it has no call in progress.
   void WatchChannel(ManagerChannel& channel);
+  WaitQueue& poll_requested() { return poll_requested_; }
 
  private:
   Task<> PollChannels();
@@ -161,6 +164,7 @@ class FailoverWatchdog {
   Clock& clock_;
   AutoUnlinkList<ManagerChannel> channels_;
   WaitQueue channel_added_;
+  WaitQueue poll_requested_;
   TaskScope scope_;
 };
 

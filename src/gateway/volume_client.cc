@@ -5,6 +5,7 @@
 
 #include "base/protobuf.h"
 #include "connectivity/link_monitor.h"
+#include "gateway/epoch_cache.h"
 #include "gateway/metadata_lookup.h"
 #include "gateway/snapshot_connection.h"
 #include "gateway/volume_session.h"
@@ -182,7 +183,7 @@ class SessionClient final : public VolumeClient {
   // store, and erases the entries of ended sessions. Ends with the last session.
   Task<> PollEpochs() {
     while (true) {
-      co_await runtime_.clock.SleepFor(kEpochPollInterval);
+      co_await runtime_.clock.WaitFor(watchdog_.poll_requested(), kEpochPollInterval);
       const auto is_expired = [](const auto& entry) { return entry.second.expired(); };
       std::erase_if(sessions_by_id_, is_expired);
       std::erase_if(sessions_by_name_, is_expired);
@@ -191,26 +192,9 @@ class SessionClient final : public VolumeClient {
       for (const auto& [id, session] : sessions_by_id_) {
         page_ids.insert(id / EpochPageRecord::kVolumeCount);
       }
-      std::vector<std::string> keys;
-      for (const uint32_t page_id : page_ids) {
-        keys.push_back(MakeKey<EpochPageRecord>(page_id));
-        if (keys.size() < Transaction::kMaxOperationCount && page_id != *page_ids.rbegin()) {
-          continue;
-        }
-        const auto entries = co_await metadata_.GetBatch(std::exchange(keys, {}));
-        if (!entries) break;
-        for (const KeyValue& entry : *entries) {
-          if (const auto page = DecodeRecord<EpochPageRecord>(entry)) ReportEpochs(page->record);
-        }
-      }
-    }
-  }
-
-  void ReportEpochs(const EpochPageRecord& page) {
-    VolumeId id = page.id * EpochPageRecord::kVolumeCount;
-    for (const Epoch epoch : page.epochs) {
-      if (const auto session = FindSession(sessions_by_id_, id++)) {
-        session->channel.ReportEpoch(epoch);
+      if (!co_await epochs_.RefreshPages(std::move(page_ids))) continue;
+      for (const auto& [id, entry] : sessions_by_id_) {
+        if (const auto session = entry.lock()) session->channel.ReportEpoch(epochs_.GetEpoch(id));
       }
     }
   }
@@ -218,6 +202,7 @@ class SessionClient final : public VolumeClient {
   LinkMonitor links_;
   Runtime& runtime_;
   MetadataStore& metadata_;
+  EpochCache epochs_{metadata_};
   FailoverWatchdog watchdog_;
   // Bypasses `links_`: a broken link to a logger fails no request, so no manager needs to move.
   EpochConfirmer confirmer_;

@@ -201,7 +201,8 @@ Task<> JournalReplicator::RefreshDeletions() {
 
 Task<> JournalReplicator::RefreshClusterRecords() {
   std::ignore =
-      co_await store_.GetBatch({MakeKey<FeatureLevelRecord>(""), MakeKey<SettingsRecord>(""), MakeKey<SnapshotScheduleRecord>("")});
+      co_await store_.GetBatch({MakeKey<FeatureLevelRecord>(""), MakeKey<SettingsRecord>(""),
+                                MakeKey<SnapshotScheduleRecord>("")});
 }
 
 void JournalReplicator::ApplyResponse(const HeartbeatResponse& response) {

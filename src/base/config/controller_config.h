@@ -13,7 +13,7 @@ struct ControllerConfig {
   Duration off_check_interval = 72h;
   Duration boot_interval = 200ms;
   Duration emergency_hold_time = 10min;
-  uint32_t max_concurrent_recoveries = 256;
+  uint32_t max_concurrent_recoveries = 4096;
   uint32_t handovers_per_second = 16;
   bool allows_majority_cold_start = false;
   Duration min_plan_interval{};

@@ -11,7 +11,8 @@ std::vector<Route> GetAllRoutes() {
   std::vector<Route> routes;
   for (const std::span<const Route> group :
        {GetClusterRoutes(), GetVolumeRoutes(), GetNodeRoutes(), GetPowerRoutes(),
-        GetUnlistedRoutes(), GetSettingsRoutes(), GetSnapshotRoutes(), GetScheduleRoutes(), GetStaticFileRoutes()}) {
+        GetUnlistedRoutes(), GetSettingsRoutes(), GetSnapshotRoutes(), GetScheduleRoutes(),
+        GetStaticFileRoutes()}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

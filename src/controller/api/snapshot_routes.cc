@@ -17,13 +17,14 @@ ApiJson DescribeSnapshot(const Leader& leader, const SnapshotEntry& entry) {
   const auto& [volume, snapshot] = entry;
   const std::optional<std::string> uri = leader.gateways().MakeNbdUri(
       {volume.record().name, GetIdentityToken(volume.record(), snapshot), snapshot.name});
-  return {{"volume", volume.record().name},
-          {"name", snapshot.name},
-          {"size_bytes", snapshot.size},
-          {"creation_time", FormatApiTime(snapshot.creation_time)},
-          {"schedule", snapshot.schedule_name.empty() ? ApiJson() : ApiJson(snapshot.schedule_name)},
-          {"is_lost", IsSnapshotLost(volume, snapshot)},
-          {"nbd_uri", uri ? ApiJson(*uri) : ApiJson()}};
+  return {
+      {"volume", volume.record().name},
+      {"name", snapshot.name},
+      {"size_bytes", snapshot.size},
+      {"creation_time", FormatApiTime(snapshot.creation_time)},
+      {"schedule", snapshot.schedule_name.empty() ? ApiJson() : ApiJson(snapshot.schedule_name)},
+      {"is_lost", IsSnapshotLost(volume, snapshot)},
+      {"nbd_uri", uri ? ApiJson(*uri) : ApiJson()}};
 }
 
 Task<Result<HttpResponse>> ListAllSnapshots(const ApiCall& call) {

@@ -21,8 +21,6 @@ constexpr uint32_t kMaxStopCount = 6;
 constexpr Duration kHistoryRetention = 1min;
 // Model time. A node that failed from overload would fail again if its managers returned at once.
 constexpr Duration kRejoinHandoverDelay = 2min;
-// Each assignment writes an EpochRecord and at most one EpochPageRecord.
-constexpr size_t kMaxBatchSize = Transaction::kMaxOperationCount / 2;
 
 EpochPageRecord BuildEpochPage(ClusterState& cluster, uint32_t page_id) {
   EpochPageRecord page{.id = page_id};
@@ -149,8 +147,10 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   UpdatePendingVolumes();
   const size_t limit = environment_.config().controller.max_concurrent_recoveries;
   const size_t slot_count = limit - std::min(limit, CountRecoveries());
-  has_deferred_assignments_ = slot_count == 0 && !pending_volumes_.empty();
-  if (slot_count == 0) return {};
+  // Small rounds would give each node only a few volumes at a time.
+  const bool awaits_slots = slot_count < std::min(pending_volumes_.size(), (limit + 1) / 2);
+  has_deferred_assignments_ = awaits_slots;
+  if (awaits_slots) return {};
   ManagerRouter router(cluster_, planner_, links_);
   Round round{router};
   size_t failover_count = 0;
@@ -241,8 +241,12 @@ Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
   std::erase_if(assignments, [&](const Assignment& assignment) {
     return cluster_.FindVolume(assignment.epoch.id) == nullptr;
   });
+  // A node that receives many volumes at once needs few reports and requests for them.
+  std::ranges::stable_sort(assignments, {}, [](const Assignment& assignment) {
+    return std::pair(!assignment.is_failover, assignment.epoch.manager);
+  });
   for (std::span<const Assignment> remaining = assignments; !remaining.empty();) {
-    const auto batch = remaining.first(std::min(remaining.size(), kMaxBatchSize));
+    std::span<const Assignment> batch = remaining;
     if (const auto written = co_await store_.Write(BuildTransaction(batch)); !written) {
       spdlog::error("cannot assign {} managers: {}", remaining.size(), written.error().message);
       co_return;
@@ -252,10 +256,12 @@ Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
   }
 }
 
-Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assignments) const {
+Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment>& assignments) {
   Transaction transaction;
   std::map<uint32_t, EpochPageRecord> pages;
   for (const Assignment& assignment : assignments) {
+    // It can add a page too, and the EpochChangeRecord comes last.
+    if (transaction.puts.size() + pages.size() + 3 > Transaction::kMaxOperationCount) break;
     const EpochRecord& record = assignment.epoch;
     SPINDOWN_CHECK(record.epoch <= Version::kMaxEpoch);
     transaction.puts.push_back(MakePut(record.id, record));
@@ -263,7 +269,12 @@ Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment> assign
     if (!pages.contains(page_id)) pages[page_id] = BuildEpochPage(cluster_, page_id);
     pages[page_id].epochs[record.id % EpochPageRecord::kVolumeCount] = record.epoch;
   }
-  for (const auto& [id, page] : pages) transaction.puts.push_back(MakePut(id, page));
+  assignments = assignments.first(transaction.puts.size());
+  for (const auto& [id, page] : pages) {
+    transaction.puts.push_back(MakePut(id, page));
+    epoch_changes_.CountWrite(id);
+  }
+  transaction.puts.push_back(MakePut("", epoch_changes_));
   return transaction;
 }
 

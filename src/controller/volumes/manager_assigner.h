@@ -13,6 +13,7 @@
 #include "controller/state/planner.h"
 #include "controller/state/power_limits.h"
 #include "controller/telemetry/event_log.h"
+#include "metadata/epoch_change_record.h"
 
 namespace spindown {
 
@@ -72,7 +73,8 @@ class ManagerAssigner {
   // Returns false if the volume has the manager that it should have.
   bool SelectAssignment(const VolumeEntry& volume, Round& round);
   Task<> CommitAssignments(std::vector<Assignment> assignments);
-  Transaction BuildTransaction(std::span<const Assignment> assignments) const;
+  // Shortens `assignments` to those that fit into the transaction.
+  Transaction BuildTransaction(std::span<const Assignment>& assignments);
   void RecordAssignment(const Assignment& assignment);
   Task<> RequestPlanLater();
 
@@ -94,6 +96,7 @@ class ManagerAssigner {
   TimePoint handover_window_end_;
   uint32_t window_handover_count_ = 0;
   bool has_deferred_assignments_ = false;
+  EpochChangeRecord epoch_changes_{.term = store_.term()};
   Semaphore epoch_mutex_{1};
   TaskScope retry_timer_;
   TaskScope commits_;

@@ -13,7 +13,7 @@ TEST_F(ManagerAssignerTest, FailoverIsBatchedAndNotRateLimited) {
   std::set<Revision> revisions;
   for (const KeyValue& entry : metadata.List("epochs/")) revisions.insert(entry.revision);
   EXPECT_GT(*revisions.begin(), initial_revision);
-  EXPECT_EQ(revisions.size(), 5);
+  EXPECT_EQ(revisions.size(), 3);
 }
 
 TEST_F(ManagerAssignerTest, EpochPagesHoldTheEpochOfEveryVolume) {
@@ -21,6 +21,9 @@ TEST_F(ManagerAssignerTest, EpochPagesHoldTheEpochOfEveryVolume) {
   ReplaceLeader();
   GetServer(1).reports[257].phase = ManagerPhase::kStopped;
   ASSERT_TRUE(world.RunUntil([&] { return GetEpoch(257).epoch == 2; }, 5s));
+  const EpochChangeRecord changes = PeekRecord<EpochChangeRecord>(metadata, "").record;
+  EXPECT_EQ(changes.term, GetLeader().store().term());
+  EXPECT_EQ(changes.write_counts, (std::vector<uint64_t>{0, 1}));
   EXPECT_EQ(metadata.List(std::string(EpochPageRecord::kKeyPrefix)).size(), 2);
   for (VolumeId volume = 1; volume <= 300; ++volume) {
     const auto page = PeekRecord<EpochPageRecord>(metadata, volume / EpochPageRecord::kVolumeCount);

@@ -67,8 +67,7 @@ Result<> CheckNoClone(const ClusterState& cluster, const VolumeRecord& origin,
   for (const VolumeId id : cluster.copying_clone_ids()) {
     const VolumeEntry& volume = cluster.volumes().at(id);
     const std::optional<CloneOrigin>& source = volume.record().clone_origin;
-    if (source->volume == origin.id &&
-        version.value_or(source->version) == source->version) {
+    if (source->volume == origin.id && version.value_or(source->version) == source->version) {
       return MakeError(ErrorCode::kConflict,
                        "the clone {} is still copying a snapshot of volume {}; wait, or delete it",
                        volume.record().name, origin.name);

@@ -34,7 +34,8 @@ Task<Result<>> SnapshotScheduler::SetSchedule(SnapshotSchedule schedule) {
   if (Result<> valid = ValidateSchedule(schedule); !valid) co_return valid;
   const Semaphore::Permit permit = co_await record_mutex_.Acquire();
   SnapshotScheduleRecord record = stored_.record;
-  auto entry = std::ranges::lower_bound(record.schedules, schedule.name, {}, &SnapshotSchedule::name);
+  auto entry =
+      std::ranges::lower_bound(record.schedules, schedule.name, {}, &SnapshotSchedule::name);
   if (entry == record.schedules.end() || entry->name != schedule.name) {
     entry = record.schedules.emplace(entry);
   }
@@ -179,7 +180,7 @@ Task<Result<>> SnapshotScheduler::CreateSnapshot(const VolumeRecord& volume,
                                                  const SnapshotSchedule& schedule) {
   const WallTime slot_time = GetLastSlot(schedule, volume.id, GetWallTime());
   ScheduledCut cut{volume.id, schedule.name, volume.schedule_positions,
- /*is_retry=*/timers_.at(volume.id).failed_attempt_count > 0};
+                   /*is_retry=*/timers_.at(volume.id).failed_attempt_count > 0};
   std::erase_if(cut.positions, [&](const SchedulePosition& position) {
     return position.schedule_name == schedule.name ||
            std::ranges::count(schedules(), position.schedule_name, &SnapshotSchedule::name) == 0;
@@ -195,8 +196,8 @@ void SnapshotScheduler::RecordFailure(VolumeId id, const std::string& schedule_n
   const uint32_t exponent = std::min(timer.failed_attempt_count++, 8U);
   timer.creation_retry_time =
       GetWallTime() + std::min<Duration>(kMinRetryDelay * (1U << exponent), kMaxRetryDelay);
-  const bool is_transient =
-      error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+  const bool is_transient = error.code == ErrorCode::kUnavailable ||
+                            error.code == ErrorCode::kTimeout || error.code == ErrorCode::kNotFound;
   const VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume == nullptr || (is_transient && timer.failed_attempt_count < kReportedAttemptCount)) {
     return;
@@ -222,7 +223,8 @@ Task<> SnapshotScheduler::DeleteExpiredSnapshots(VolumeId id) {
   const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
   const VolumeEntry* const volume = cluster_.FindVolume(id);
   // Deleting a lost snapshot during a revert would accept the partly reverted contents.
-  if (volume == nullptr || volume->record().revert_intent || !cluster_.IsServing(*volume)) co_return;
+  if (volume == nullptr || volume->record().revert_intent || !cluster_.IsServing(*volume))
+    co_return;
   const auto holds =
       co_await CallManager(environment_, *volume, ListSnapshotHoldsRequest{}, kCallTimeout);
   if (!holds) co_return;

@@ -113,7 +113,8 @@ Task<Result<>> SnapshotService::AttemptCut(const std::vector<SnapshotName>& name
     const Result<const VolumeEntry*> volume = CheckNewSnapshot(cluster_, name);
     if (!volume) co_return ForwardError(volume);
     if (scheduled != nullptr && (*volume)->id() != scheduled->volume) {
-      co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted", name.volume_name);
+      co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted or renamed",
+                          name.volume_name);
     }
     volumes.push_back(*volume);
   }

@@ -46,7 +46,7 @@ class SnapshotService {
  private:
   // It can be repeated after the errors of CutVolumes.
   Task<Result<>> AttemptCut(const std::vector<SnapshotName>& names, Duration hold_timeout,
- const ScheduledCut* scheduled = nullptr);
+                            const ScheduledCut* scheduled = nullptr);
   // Gives each volume its first snapshot store, unless it has one.
   Task<Result<>> AddStores(std::span<const VolumeEntry* const> volumes);
   // Completes when the manager has applied the current record.

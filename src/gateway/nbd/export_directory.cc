@@ -1,5 +1,7 @@
 #include "gateway/nbd/export_directory.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "gateway/metadata_lookup.h"
@@ -81,6 +83,11 @@ Task<Result<VolumeDescription>> ExportDirectory::DescribeExport(std::string name
 // The grant is checked first, so that a client without one cannot appear as connected.
 Task<Result<std::unique_ptr<VolumeConnection>>> ExportDirectory::OpenExport(
     std::string name, ClientIdentity client, std::string client_address) {
+  ++opening_count_;
+  const absl::Cleanup end_opening = [this] {
+    burst_end_time_ = GetLastBurstTime();
+    --opening_count_;
+  };
   const ClientDescription description{std::move(client_address), client.value_or("")};
   if (!client) co_return co_await volumes_.OpenForClient(name, description);
   const Result<VolumeId> granted = co_await FindGrantedVolume(name, *client);

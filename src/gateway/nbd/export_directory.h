@@ -29,12 +29,19 @@ class ExportDirectory {
   Task<Result<std::unique_ptr<VolumeConnection>>> OpenExport(std::string name,
                                                              ClientIdentity client,
                                                              std::string client_address);
+  // The last time at which many calls of OpenExport were in progress. They then share their
+  // requests, and so all end late.
+  TimePoint GetLastBurstTime() const {
+    return opening_count_ >= kMinBurstSize ? clock_.GetTime() : burst_end_time_;
+  }
   // For an open export. Fails with kNotFound once the metadata store shows that `client` has lost
   // its grant or, while that store is unreachable, once the volume's manager does. Until then
   // it renews `lease` whenever one of them answers. A deletion is no revocation.
   Task<Result<>> FailWhenRevoked(VolumeId volume, std::string client, GrantLease& lease);
 
  private:
+  static constexpr size_t kMinBurstSize = 32;
+
   // Fails with kNotFound if the volume is deleted or `client` has no grant.
   Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
   // These three fail with kNotFound if the volume is deleted.
@@ -48,6 +55,8 @@ class ExportDirectory {
   Clock& clock_;
   MetadataStore& metadata_;
   VolumeClient& volumes_;
+  size_t opening_count_ = 0;
+  TimePoint burst_end_time_ = TimePoint::min();
   std::map<VolumeId, VolumeGrants> stored_grants_;  // The newest that the store has returned.
 };
 

@@ -2,11 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "gateway/nbd/handshake.h"
 #include "gateway/nbd/transmission.h"
 
 namespace spindown {
 namespace {
+
+// The timeout of a handshake counts from the end of a burst, which delays it by this many at most.
+constexpr int kMaxTimeoutRestartCount = 9;
 
 template <typename T>
 Task<> SetPromise(Task<T> task, Promise<T> promise) {
@@ -76,12 +81,19 @@ class NbdServer {
     const auto negotiated = promise.GetFuture();
     TaskScope scope;
     scope.Spawn(SetPromise(nbd::RunHandshake(stream, exports_, options_.tls), promise));
-    if (!negotiated.is_ready()) {
-      co_await clock_.WaitFor(negotiated.completed(), config_.handshake_timeout);
+    const TimePoint start_time = clock_.GetTime();
+    const TimePoint last_restart_time =
+        start_time + (kMaxTimeoutRestartCount * config_.handshake_timeout);
+    while (!negotiated.is_ready()) {
+      const TimePoint deadline =
+          std::clamp(exports_.GetLastBurstTime(), start_time, last_restart_time) +
+          config_.handshake_timeout;
+      if (clock_.GetTime() >= deadline) break;
+      co_await clock_.WaitUntil(negotiated.completed(), deadline);
     }
     if (negotiated.is_ready()) co_return co_await negotiated;
     co_return MakeError(ErrorCode::kTimeout, "the handshake took longer than {} s",
-                        ToSeconds(config_.handshake_timeout));
+                        (clock_.GetTime() - start_time) / 1s);
   }
 
   const NbdServerOptions& options_;

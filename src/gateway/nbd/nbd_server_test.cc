@@ -72,6 +72,23 @@ TEST_F(NbdServerTest, HandshakeTimesOutButIdleConnectionDoesNot) {
   EXPECT_FALSE(idle->is_closed_by_server);
 }
 
+TEST_F(NbdServerTest, BurstOfHandshakesOutlastsTheirTimeout) {
+  config.gateway.max_connection_count = 100;
+  KillManager();
+  std::vector<std::shared_ptr<MemoryConnection>> connections(40);
+  for (auto& connection : connections) connection = OpenExport();
+  const auto silent = listener.Connect();
+  world.RunFor(45s);
+  StartManager();
+  world.RunFor(5s);
+  for (const auto& connection : connections) {
+    EXPECT_FALSE(connection->is_closed_by_server);
+    EXPECT_FALSE(connection->to_client.empty());
+  }
+  world.RunFor(30s);
+  EXPECT_TRUE(silent->is_closed_by_server);
+}
+
 TEST_F(NbdServerTest, ConcurrentRequestsAreBounded) {
   read_delay = 10s;
   const auto connection = OpenExport();

@@ -44,8 +44,10 @@ Task<> ReadBarrier::Pass() {
 }
 
 Task<> ReadBarrier::RunRounds() {
+  TimePoint wait_start_time;
   for (uint64_t round = 0;;) {
     while (HasPassed(round) && requested_round_ <= started_round_) co_await round_requested_.Wait();
+    if (HasPassed(round)) wait_start_time = volume_.clock().GetTime();
     round = ++started_round_;
     last_start_time_ = volume_.clock().GetTime();
     if (const Stream* const stream = SelectStream()) {
@@ -60,7 +62,10 @@ Task<> ReadBarrier::RunRounds() {
       metadata_round_.Spawn(RunMetadataRound(round));
     }
     if (!HasPassed(round)) {
-      co_await volume_.clock().WaitFor(round_passed_, std::max(timeout_ / 8, kMinRoundTimeout));
+      // The delay grows, because thousands of volumes can wait for an overloaded metadata store.
+      const Duration age = std::min(volume_.clock().GetTime() - wait_start_time, kMaxRoundTimeout);
+      co_await volume_.clock().WaitFor(round_passed_,
+                                       std::max({timeout_ / 8, age / 4, kMinRoundTimeout}));
     }
   }
 }

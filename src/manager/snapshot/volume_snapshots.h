@@ -69,7 +69,7 @@ class VolumeSnapshots {
   std::vector<Version> listed_versions_;
   std::optional<RevertIntent> revert_intent_;
   std::map<std::string, TimePoint> hold_end_times_;  // By the name of a listed snapshot.
-  MemoryCharge waiting_charge_;  // Of the requests in PrepareRange.
+  MemoryCharge waiting_charge_;                      // Of the requests in PrepareRange.
   BackgroundIo io_;
   DirectWriter direct_writer_;
   SnapshotStore store_;

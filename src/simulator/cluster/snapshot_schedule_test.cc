@@ -43,7 +43,8 @@ class ScheduledSnapshotTest : public SnapshotTest {
   }
   void ReplaceLeader() {
     GetLeader();
-    const uint32_t index = cluster_->FindLeaderProcess() == cluster_->FindControllerProcess(0) ? 0 : 1;
+    const uint32_t index =
+        cluster_->FindLeaderProcess() == cluster_->FindControllerProcess(0) ? 0 : 1;
     cluster_->KillController(index);
     cluster_->StartController(index);
   }
@@ -113,8 +114,7 @@ TEST_F(ScheduledSnapshotTest, OpenSnapshotOutlastsItsRetentionAndAFailover) {
   const std::string open_name = SleepPastNextSlot();
   auto connection = Open("v1@" + open_name);
   SleepPastNextSlot();
-  ASSERT_TRUE(Await(
-      GetLeader().ApplyNodeAction(GetVolume().manager, NodeAction::kRestart)));
+  ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(GetVolume().manager, NodeAction::kRestart)));
   const std::string last_name = SleepPastNextSlot(4min);
   EXPECT_THAT(ListNames(), ElementsAre(open_name, last_name));
   EXPECT_TRUE(Await(connection->Read(kUnit)));
