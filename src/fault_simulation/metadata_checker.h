@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "fault_simulation/simulation_context.h"
+#include "metadata/epoch_change_record.h"
 
 namespace spindown::fault_simulation {
 
@@ -30,6 +31,7 @@ class MetadataChecker {
   Revision checked_revision_ = 0;
   bool has_declared_destruction_ = false;  // Stays set after the disk is replaced.
   std::map<VolumeId, EpochRecord> epochs_;
+  EpochChangeRecord epoch_changes_;
   std::map<VolumeId, VolumeState> states_;
   // Outlasts a restore, which brings streams back without opening them.
   std::set<std::tuple<VolumeId, Epoch, StreamId>> opened_streams_;

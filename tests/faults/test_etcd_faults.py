@@ -212,6 +212,16 @@ def test_member_with_a_lost_page_write_is_replaced_before_it_serves(members, is_
         assert "replacing the member" not in member.log_path.read_text()
 
 
+def test_equal_hashes_verify_intact_members_without_reading_every_key(members):
+    for member in members:
+        member.kill()
+    for member in members:
+        member.start()
+    assert [member.read_value() for member in members] == [b"old"] * 3
+    for member in members:
+        assert "comparing every key" not in member.log_path.read_text()
+
+
 def test_two_members_with_different_databases_serve_only_after_the_third_returns(members):
     damaged, intact, absent = members
     damaged.lose_page_write(b"newest")

@@ -31,23 +31,44 @@ bool HasGrant(const VolumeRecord& volume, const ClientIdentity& client) {
   return !client || std::ranges::binary_search(volume.allowed_clients, *client);
 }
 
-}  // namespace
-
-Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdentity client) {
-  const auto volumes =
-      co_await RetryLookup(clock_, [&] { return ListRecords<VolumeRecord>(metadata_); });
-  if (!volumes) co_return ForwardError(volumes);
+std::vector<std::string> ListGrantedNames(const std::vector<Stored<VolumeRecord>>& volumes,
+                                          const ClientIdentity& client) {
   std::vector<std::string> names;
-  for (const Stored<VolumeRecord>& volume : *volumes) {
-    if (HasGrant(volume.record, client)) {
-      names.push_back(ExportName{volume.record.name, volume.record.fence_token}.Format());
-      for (const Snapshot& snapshot : volume.record.snapshots) {
-        names.push_back(SnapshotName{volume.record.name, snapshot.name}.Format());
-      }
+  for (const auto& [record, revision] : volumes) {
+    if (!HasGrant(record, client)) continue;
+    names.push_back(ExportName{record.name, record.fence_token}.Format());
+    for (const Snapshot& snapshot : record.snapshots) {
+      names.push_back(SnapshotName{record.name, snapshot.name}.Format());
     }
   }
   std::ranges::sort(names);
-  co_return names;
+  return names;
+}
+
+}  // namespace
+
+Task<Result<std::vector<std::string>>> ExportDirectory::ListExports(ClientIdentity client) {
+  const auto names = pending_lists_.emplace_back(std::move(client)).names.GetFuture();
+  if (lister_.empty()) lister_.Spawn(ServePendingLists());
+  co_return co_await names;
+}
+
+// Reads every volume once for all requests that have arrived before that read.
+Task<> ExportDirectory::ServePendingLists() {
+  while (!pending_lists_.empty()) {
+    const std::vector<PendingList> lists = std::exchange(pending_lists_, {});
+    const auto volumes =
+        co_await RetryLookup(clock_, [&] { return ListRecords<VolumeRecord>(metadata_); });
+    for (const PendingList& list : lists) {
+      if (volumes) {
+        list.names.SetValue(ListGrantedNames(*volumes, list.client));
+      } else {
+        list.names.SetValue(ForwardError(volumes));
+      }
+      co_await clock_.SleepFor({});  // Serves other connections between two lists.
+    }
+    std::erase_if(pending_lists_, [](const auto& list) { return list.names.is_abandoned(); });
+  }
 }
 
 Task<Result<std::vector<std::string>>> ExportDirectory::ListContexts(std::string name,

@@ -22,6 +22,7 @@ class ExportDirectory {
   ExportDirectory(Clock& clock, MetadataStore& metadata, VolumeClient& volumes)
       : clock_(clock), metadata_(metadata), volumes_(volumes) {}
 
+  // Concurrent calls share their reads, so clients cannot multiply the load on the metadata store.
   Task<Result<std::vector<std::string>>> ListExports(ClientIdentity client);
   // Returns the metadata contexts of an export. It looks up only the name of a snapshot.
   Task<Result<std::vector<std::string>>> ListContexts(std::string name, ClientIdentity client);
@@ -42,6 +43,12 @@ class ExportDirectory {
  private:
   static constexpr size_t kMinBurstSize = 32;
 
+  struct PendingList {
+    ClientIdentity client;
+    Promise<Result<std::vector<std::string>>> names;
+  };
+
+  Task<> ServePendingLists();
   // Fails with kNotFound if the volume is deleted or `client` has no grant.
   Task<Result<>> CheckGrant(VolumeId volume, ClientIdentity client);
   // These three fail with kNotFound if the volume is deleted.
@@ -58,6 +65,8 @@ class ExportDirectory {
   size_t opening_count_ = 0;
   TimePoint burst_end_time_ = TimePoint::min();
   std::map<VolumeId, VolumeGrants> stored_grants_;  // The newest that the store has returned.
+  std::vector<PendingList> pending_lists_;
+  TaskScope lister_;
 };
 
 }  // namespace spindown::nbd

@@ -20,6 +20,7 @@ class FaultyStore final : public MetadataStore {
     return CountRead(store_.Get(key));
   }
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
+    if (prefix == VolumeRecord::kKeyPrefix) ++volume_list_count;
     return CountRead(store_.List(prefix));
   }
   Task<Result<Revision>> Commit(Transaction transaction) override {
@@ -28,6 +29,7 @@ class FaultyStore final : public MetadataStore {
 
   int read_count_before_failure = -1;
   int volume_read_count = 0;
+  int volume_list_count = 0;
 
  private:
   template <typename T>
@@ -142,6 +144,20 @@ TEST_F(ExportDirectoryTest, RecordThatAnotherHandshakeHasReadRevokesDuringAnOuta
   scope.Spawn(WatchGrant());
   world.RunFor(30s);
   EXPECT_TRUE(scope.empty());
+}
+
+TEST_F(ExportDirectoryTest, ConcurrentListsShareAReadButNoGrant) {
+  StoreGrants({"alice"});
+  const auto expect_count = [&](std::string name, size_t expected_count) -> Task<> {
+    EXPECT_EQ((co_await exports.ListExports(name)).value().size(), expected_count);
+  };
+  TaskScope scope;
+  for (int index = 0; index < 20; ++index) {
+    scope.Spawn(expect_count("alice", 2));
+    scope.Spawn(expect_count("bob", 0));
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return scope.empty(); }, 1min));
+  EXPECT_LE(store.volume_list_count, 2);
 }
 
 TEST_F(ExportDirectoryTest, LeaseExpiresOnlyWithoutBothTheMetadataStoreAndTheManager) {

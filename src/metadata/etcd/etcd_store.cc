@@ -30,7 +30,11 @@ constexpr Duration kHedgeInterval = 500ms;
 constexpr int kMaxHedgeBurst = 8;
 // A transaction goes only to an endpoint that has responded this recently.
 constexpr Duration kMaxResponseAge = 500ms;
-constexpr uint32_t kPageSize = 1000;
+// etcd limits a page only by its count, and visits the rest of the range for each page. So the
+// count follows the sizes of the previous page.
+constexpr uint32_t kFirstPageCount = 1000;
+constexpr uint32_t kMaxPageCount = 8000;
+constexpr uint64_t kTargetPageSize = 2 * kMiB;
 // A page is slow and costly, so its timeout and its hedge delay are longer by this factor.
 constexpr int kPageTimeoutFactor = 6;
 constexpr uint64_t kMaxConcurrentOperations = EtcdEndpoint::kMaxConnectionCount;
@@ -46,6 +50,12 @@ bool IsPermanentRefusal(const HttpResponse& response) {
   return response.status == 413 || std::ranges::any_of(kMessages, [&](const char* message) {
            return response.body.contains(message);
          });
+}
+
+uint32_t ComputeNextPageCount(const std::vector<KeyValue>& entries) {
+  uint64_t size = 1;
+  for (const KeyValue& entry : entries) size += entry.key.size() + entry.value.size();
+  return std::clamp<uint64_t>(entries.size() * kTargetPageSize / size, 1, kMaxPageCount);
 }
 
 void AddLatencySample(Duration& average, Duration latency) {
@@ -110,14 +120,22 @@ class EtcdStore final : public MetadataStore {
                                                    Revision min_revision) override {
     // A filter makes etcd read the whole range for each page, so one that keeps all is omitted.
     EtcdRangeRequest request{.key = options_.key_prefix + prefix,
-                             .limit = kPageSize,
+                             .limit = kFirstPageCount,
                              .min_revision = min_revision > 1 ? min_revision : 0};
     request.range_end = GetPrefixRangeEnd(request.key);
     std::vector<KeyValue> entries;
     while (true) {
       Result<EtcdRangeResponse> page = co_await ReadRange(request);
-      if (!page) co_return ForwardError(page);
+      if (!page) {
+        // If etcd answers a small read, the page may have exceeded a timeout or a size limit.
+        if (request.limit == 1 || !co_await ReadRange({.key = options_.key_prefix})) {
+          co_return ForwardError(page);
+        }
+        request.limit = std::max<uint32_t>(1, request.limit / 8);
+        continue;
+      }
       if (request.revision == 0) request.revision = page->store_revision;
+      request.limit = ComputeNextPageCount(page->entries);
       for (KeyValue& entry : page->entries) {
         request.key = entry.key + '\0';
         entry.key.erase(0, options_.key_prefix.size());

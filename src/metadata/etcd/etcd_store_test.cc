@@ -79,6 +79,13 @@ TEST_F(EtcdStoreTest, PagesShareOneRevisionAcrossFailover) {
   EXPECT_THAT(last_body, HasSubstr(R"("revision":"3")"));
 }
 
+TEST_F(EtcdStoreTest, PageThatFailsWhileEtcdAnswersIsReadInSmallerParts) {
+  const HttpResponse truncated{.body = R"({"header": {"revision": "5"}, "kvs": [)"};
+  responses = {truncated, truncated, kNoResponse, kSuccess, kSuccess};
+  EXPECT_TRUE(loop.Run(store->List("")));
+  EXPECT_THAT(last_body, HasSubstr(R"("limit":125)"));
+}
+
 TEST_F(EtcdStoreTest, ReadFailsWithTheMajorityInsteadOfWaitingForASilentMember) {
   responses = {kNoLeader, kNoLeader, kNoResponse};
   EXPECT_THAT(loop.Run(store->Get("key")).error().message, HasSubstr("no leader"));
