@@ -45,7 +45,7 @@ class AttachedClient:
         await self.send_request(COMMAND_WRITE, self.expected_block)
 
     async def run_load(self, seconds: float, interval_range: tuple[float, float]) -> None:
-        """Overwrite the block periodically, with a random interval in seconds and a random phase."""
+        """Overwrite the block at a random interval in seconds, from a random phase."""
         interval_seconds = random.uniform(*interval_range)
         end_time = time.monotonic() + seconds
         request_time = time.monotonic() + random.uniform(0, interval_seconds)

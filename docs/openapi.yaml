@@ -403,7 +403,7 @@ paths:
               additionalProperties: false
               required: [interval_seconds, keep_count]
               properties:
-                interval_seconds: {type: integer, minimum: 60, maximum: 31622400}
+                interval_seconds: {type: integer, minimum: 5, maximum: 31622400}
                 keep_count:
                   type: integer
                   minimum: 0

@@ -20,7 +20,7 @@ struct SnapshotSchedule {
   // Globs of volume names. It selects a volume that matches one of the first list only.
   std::vector<std::string> volume_patterns;
   std::vector<std::string> excluded_patterns;
-  WallTime change_time;  // Model time. The first snapshot of a volume is for a later slot.
+  WallTime change_time;  // The first snapshot of a volume is for a later slot.
 
   bool operator==(const SnapshotSchedule&) const = default;
 };

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.api import get_leader_process_name
+from harness.api import ApiClient, get_leader_process_name
 from harness.cluster import KIB
 from harness.exports import read_export, write_bytes
 from harness.metadata import destroy_etcd
@@ -20,7 +20,7 @@ def test_schedule_rotates_snapshots_across_a_leader_change(start_cluster):
         cluster.create_volume(name, "1M")
     write_bytes(cluster, "data", b"a" * KIB)
     cluster.run("snapshot", "create", "data@manual")
-    cluster.run("schedule", "set", "often", "--every", "1m", "--keep", 2, "--exclude", "scr*")
+    cluster.run("schedule", "set", "often", "--every", "5s", "--keep", 1, "--exclude", "scr*")
     open_name = wait_until(lambda: list_scheduled_names(cluster, "data"), "a snapshot exists")[-1]
     connection = cluster.connect(f"data@{open_name}")
     write_bytes(cluster, "data", b"b" * KIB)
@@ -50,12 +50,12 @@ def test_failure_raises_an_alert_and_the_schedule_survives_a_restore(start_clust
     cluster.create_volume("full", "1M")
     for index in range(64):
         cluster.run("snapshot", "create", f"full@{index}")
-    cluster.run("schedule", "set", "often", "--every", "1m", "--keep", 1)
+    cluster.run("schedule", "set", "often", "--every", "5s", "--keep", 1)
     wait_until(
         lambda: "maximum of 64 snapshots" in cluster.run("schedule", "list").stdout,
         "the failure is listed",
     )
-    assert "Volumes lack a scheduled snapshot" in cluster.run("status").stdout
+    assert "ScheduledSnapshotFailed" in ApiClient(cluster).send_request("GET", "/v1/alerts").text
 
     destroy_etcd(cluster)
     cluster.run("metadata", "restore")
@@ -67,7 +67,7 @@ def test_failure_raises_an_alert_and_the_schedule_survives_a_restore(start_clust
 @pytest.mark.parametrize(
     "arguments, expected_error",
     [
-        (["--every", "30s", "--keep", 1], "invalid interval"),
+        (["--every", "4s", "--keep", 1], "invalid interval"),
         (["--every", "1", "--keep", 1], "invalid --every"),
         (["--every", "1d", "--keep", 64], "at most 63"),
         (["--every", "1d", "--keep", 1, "--offset", "24h"], "must fit"),

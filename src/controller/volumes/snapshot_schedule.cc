@@ -13,7 +13,7 @@
 namespace spindown {
 namespace {
 
-constexpr Duration kMinInterval = 1min;
+constexpr Duration kMinInterval = 5s;
 constexpr size_t kMaxScheduleNameSize = 32;
 constexpr size_t kMaxPatternCount = 64;
 // A snapshot is taken before the oldest one is deleted.
@@ -54,7 +54,7 @@ Result<> ValidateSchedule(const SnapshotSchedule& schedule) {
   }
   if (schedule.interval < kMinInterval || schedule.interval > std::chrono::days(366)) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "invalid interval of {} s: expected 60 s to 366 days", schedule.interval / 1s);
+                     "invalid interval of {} s: expected 5 s to 366 days", schedule.interval / 1s);
   }
   if (schedule.offset >= schedule.interval || schedule.spread > schedule.interval) {
     return MakeError(ErrorCode::kInvalidArgument,

@@ -25,9 +25,10 @@ constexpr uint32_t kReportedAttemptCount = 4;
 
 Task<Result<>> SnapshotScheduler::Load() {
   auto stored = co_await store_.Get<SnapshotScheduleRecord>(std::string());
-  if (stored) stored_ = *std::move(stored);
-  if (stored || HasError(stored, ErrorCode::kNotFound)) co_return {};
-  co_return ForwardError(stored);
+  if (HasError(stored, ErrorCode::kNotFound)) co_return {};
+  if (!stored) co_return ForwardError(stored);
+  stored_ = *std::move(stored);
+  co_return {};
 }
 
 Task<Result<>> SnapshotScheduler::SetSchedule(SnapshotSchedule schedule) {
@@ -152,7 +153,7 @@ Task<> SnapshotScheduler::RunJob(VolumeId id, [[maybe_unused]] Semaphore::Permit
   if (GetWallTime() >= timer.creation_retry_time) co_await CreateDueSnapshots(id);
   const VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume != nullptr && !ListExpired(*volume).empty()) {
-    timer.deletion_retry_time = GetWallTime() + kDeletionRetryDelay;
+    timer.deletion_retry_time = GetWallTime() + environment_.ToClockDuration(kDeletionRetryDelay);
     co_await DeleteExpiredSnapshots(id);
   }
   timer.has_job = false;
@@ -160,7 +161,7 @@ Task<> SnapshotScheduler::RunJob(VolumeId id, [[maybe_unused]] Semaphore::Permit
 }
 
 Task<> SnapshotScheduler::CreateDueSnapshots(VolumeId id) {
-  // The list can change at each suspension.
+  // NOLINTNEXTLINE(modernize-loop-convert): the list can change at each suspension.
   for (size_t index = 0; index < schedules().size(); ++index) {
     const SnapshotSchedule schedule = schedules()[index];
     const VolumeEntry* const volume = cluster_.FindVolume(id);
@@ -194,8 +195,8 @@ void SnapshotScheduler::RecordFailure(VolumeId id, const std::string& schedule_n
                                       const Error& error) {
   VolumeTimer& timer = timers_.at(id);
   const uint32_t exponent = std::min(timer.failed_attempt_count++, 8U);
-  timer.creation_retry_time =
-      GetWallTime() + std::min<Duration>(kMinRetryDelay * (1U << exponent), kMaxRetryDelay);
+  const Duration delay = std::min<Duration>(kMinRetryDelay * (1U << exponent), kMaxRetryDelay);
+  timer.creation_retry_time = GetWallTime() + environment_.ToClockDuration(delay);
   const bool is_transient = error.code == ErrorCode::kUnavailable ||
                             error.code == ErrorCode::kTimeout || error.code == ErrorCode::kNotFound;
   const VolumeEntry* const volume = cluster_.FindVolume(id);
@@ -223,8 +224,9 @@ Task<> SnapshotScheduler::DeleteExpiredSnapshots(VolumeId id) {
   const VolumeLocks::Guard guard = co_await cluster_.locks().LockVolume(id);
   const VolumeEntry* const volume = cluster_.FindVolume(id);
   // Deleting a lost snapshot during a revert would accept the partly reverted contents.
-  if (volume == nullptr || volume->record().revert_intent || !cluster_.IsServing(*volume))
+  if (volume == nullptr || volume->record().revert_intent || !cluster_.IsServing(*volume)) {
     co_return;
+  }
   const auto holds =
       co_await CallManager(environment_, *volume, ListSnapshotHoldsRequest{}, kCallTimeout);
   if (!holds) co_return;

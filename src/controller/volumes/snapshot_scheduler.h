@@ -48,7 +48,7 @@ class SnapshotScheduler {
   Duration GetDelay() const;
 
  private:
-  // Of a volume that a schedule selects. The times are model time.
+  // Of a volume that a schedule selects.
   struct VolumeTimer {
     WallTime due_time = WallTime::max();  // Its key in `queue_`. The maximum if it is not queued.
     WallTime creation_retry_time = WallTime::min();
@@ -59,7 +59,7 @@ class SnapshotScheduler {
 
   static constexpr uint64_t kMaxJobCount = 128;
 
-  WallTime GetWallTime() const { return environment_.model_clock().GetWallTime(); }
+  WallTime GetWallTime() const { return environment_.clock().GetWallTime(); }
   Task<Result<>> StoreSchedules(SnapshotScheduleRecord record);
   void ResetTimers();
   void UpdateTimer(VolumeId id);
