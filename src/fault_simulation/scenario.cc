@@ -37,6 +37,7 @@ Config DrawConfig(Random& random) {
       .max_offloaded_size = DrawChoice(random, {64 * kKiB, kGiB, kGiB}),
       .lazy_reclaim_age = DrawDuration(random, 1s, 15min),
       .commit_interval = DrawDuration(random, 1s, 20s),
+      .commit_spacing = DrawChoice<Duration>(random, {5ms, 5ms, 1min}),
   };
   config.node.scrub_period = DrawChoice<Duration>(random, {0s, 2min, 30min});
   config.manager.write_buffer_fraction = DrawChoice(random, {0.0, 0.25});

@@ -11,6 +11,7 @@ struct ManagerConfig {
   uint64_t max_offloaded_size = 256 * kGiB;
   Duration lazy_reclaim_age = 15min;
   Duration commit_interval = 20s;
+  Duration commit_spacing = 5ms;
   double write_buffer_fraction = 0.5;
   uint64_t cache_block_size = 64 * kKiB;
   uint64_t read_ahead_size = 64 * kKiB;
@@ -44,6 +45,9 @@ struct ManagerConfig {
                         "Rate at which the managers of a node may reclaim. 0 disables the limit.");
     visitor.VisitDuration("manager.commit_interval_seconds", commit_interval, {1s, 1h},
                           "Delay of log truncation after reclaim, unless a log needs the space.");
+    visitor.VisitDuration("manager.commit_spacing_ms", commit_spacing, {0ms, 1min},
+                          "Mean time between the cluster's commits of progress for volumes that "
+                          "write little. Each waits at most 10 minutes for that.");
     visitor.VisitNumber("manager.write_buffer_fraction", write_buffer_fraction, {0, 1},
                         "Largest share of the cache that holds writes awaiting reclaim.");
     visitor.VisitSize("manager.cache_block_size", cache_block_size, {4 * kKiB, kMiB},

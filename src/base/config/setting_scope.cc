@@ -16,6 +16,7 @@ SettingScope GetSettingScope(std::string_view key) {
       {"logger.release_fill_fraction", kCluster},
       {"manager.append_interval_ms", kOnline},
       {"manager.commit_interval_seconds", kOnline},
+      {"manager.commit_spacing_ms", kOnline},
       {"manager.fence_newer_connections", kCluster},
       {"manager.hedge_delay_ms", kOnline},
       {"manager.lazy_reclaim_age_seconds", kOnline},

@@ -22,6 +22,7 @@ std::vector<DiskId> ClusterView::UpdateNodes(std::span<const NodeView> nodes) {
     const bool had_racks = domains_.has_racks();
     have_racks_changed |= domains_.SetNode(node) && (had_racks || domains_.has_racks());
     total_log_capacity_ += SumLogCapacity(node) - SumLogCapacity(nodes_[node.id]);
+    if (nodes_[node.id].id == 0) ++node_count_;
     nodes_[node.id] = node;
     for (auto entry = disks_.lower_bound({node.id, 0});
          entry != disks_.end() && entry->first.node == node.id; ++entry) {

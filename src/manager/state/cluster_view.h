@@ -77,6 +77,8 @@ class ClusterView {
   DiskStatus& GetDisk(DiskId id);
   std::vector<DiskId> ListDisks() const;
   const FailureDomainMap& domains() const { return domains_; }
+  // Includes the removed nodes.
+  uint64_t node_count() const { return node_count_; }
   // Empty for an unknown node.
   std::string_view GetRack(NodeId node) const;
   // Requires a node that has run.
@@ -99,6 +101,7 @@ class ClusterView {
   std::map<DiskId, DiskStatus> disks_;
   uint64_t min_log_capacity_ = UINT64_MAX;
   uint64_t total_log_capacity_ = 0;
+  uint64_t node_count_ = 0;
 };
 
 }  // namespace spindown::manager

@@ -60,6 +60,7 @@ struct HostContext : ManagerHostOptions {
   const uint64_t snapshot_buffer_size = runtime.memory.total_size() / 64;
   Semaphore snapshot_read_bytes{snapshot_buffer_size};
   Semaphore preservation_bytes{snapshot_buffer_size};
+  uint64_t manager_count = 0;
   uint32_t preserving_volume_count = 0;  // Those that were written after one of their snapshots.
 
  private:

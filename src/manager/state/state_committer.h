@@ -78,7 +78,8 @@ class StateCommitter {
   Task<> ReplicateReloggedStreams();
   // Starts a commit.
   void RequestCommit();
-  // Starts one within manager.commit_interval_seconds.
+  // Starts one within manager.commit_interval_seconds. This and the next one may take longer in a
+  // large cluster; see manager/state/commit_postponement.h.
   void ScheduleCommit();
   // Starts one within a minute, unless one is scheduled. This bounds the age of the stored
   // committed end indexes.
@@ -96,6 +97,8 @@ class StateCommitter {
   Task<Stored<Record>> ReadRecord();
   Task<> StopManager(std::string reason);
   Task<> ReplicateRecord();
+  void SetScheduledTime(TimePoint time);
+  bool MayPostponeCommit() const;
   Task<> RunCommitLoop();
   Task<Result<>> StoreSnapshot();
   Task<> ResolveConflict();
@@ -124,7 +127,9 @@ class StateCommitter {
   uint64_t requested_count_ = 0;
   uint64_t completed_count_ = 0;
   TimePoint scheduled_time_ = TimePoint::max();  // Model time.
+  TimePoint postponement_end_;                   // Model time. Valid while a commit is scheduled.
   uint64_t written_bytes_at_commit_ = 0;
+  uint64_t record_count_at_commit_ = 0;
   WaitQueue requested_;
   WaitQueue completed_;
   TaskScope tasks_;

@@ -1,0 +1,20 @@
+#pragma once
+
+// A scheduled commit that would store only progress may wait, so that the commit rate of a large
+// cluster follows its written bytes instead of its volume count. The logs keep their records until
+// then, so no copy depends on it. See "Reclaim and truncation" in docs/protocol.md.
+
+#include "manager/state/stream_table.h"
+
+namespace spindown::manager {
+
+// Returns the model time in which each manager of `host` can commit once within the node's equal
+// share of the cluster's commit rate. Whole minutes, so that the managers keep their shared times.
+Duration GetMaxPostponement(const HostContext& host);
+
+// True if a commit would change only watermarks, indexes and the allocation map of `stored`, and no
+// log needs its truncation.
+bool HasOnlyProgress(const VolumeContext& volume, const RunTable& runs, const StreamTable& streams,
+                     const VolumeState& stored);
+
+}  // namespace spindown::manager

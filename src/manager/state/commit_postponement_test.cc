@@ -1,0 +1,48 @@
+#include "manager/testing/manager_fixture.h"
+
+namespace spindown::manager {
+namespace {
+
+// The node's share of the commit rate permits one commit in 7 minutes.
+class CommitPostponementTest : public ManagerFixture {
+ protected:
+  CommitPostponementTest() {
+    config_.manager.commit_spacing = 1min;
+    StartCluster();
+    for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+    Write(kBlock, 'a');
+    world_.RunFor(15min);
+  }
+
+  // Returns the number of commits during one write every 10 s.
+  int CountCommits(Duration duration, ByteRange range) {
+    const std::string key = MakeKey<VolumeState>(kVolume);
+    int commit_count = 0;
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
+      const Revision revision = metadata_.Get(key).revision;
+      Write(range, 'b');
+      world_.RunFor(10s);
+      commit_count += metadata_.Get(key).revision != revision ? 1 : 0;
+    }
+    return commit_count;
+  }
+};
+
+TEST_F(CommitPostponementTest, SmallWritesCommitOncePerPostponement) {
+  EXPECT_THAT(CountCommits(21min, kBlock), testing::AllOf(testing::Ge(2), testing::Le(4)));
+  FailOver();
+  EXPECT_EQ(Read({0, kSectorSize}), "b");
+}
+
+TEST_F(CommitPostponementTest, CommitRateFollowsTheWrittenBytes) {
+  EXPECT_GE(CountCommits(10min, {0, kMiB}), 3);
+}
+
+TEST_F(CommitPostponementTest, DrainOfALogEndsThePostponement) {
+  EXPECT_EQ(CountCommits(1min, kBlock), 0);
+  for (const NodeId node : {3, 5}) GetView(node).should_drain_log = true;
+  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3) && !HasStreamOn(5); }, 30s));
+}
+
+}  // namespace
+}  // namespace spindown::manager
