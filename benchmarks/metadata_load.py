@@ -1,7 +1,7 @@
 """Measures the load on etcd, and the needless failovers, of a cluster with thousands of volumes.
 
 The phases create the volumes, attach a client to each at once, idle, write, kill the node with the
-most managers and then the leader, and restart the cluster. Every read is verified.
+most managers, take snapshots, kill the leader, and restart the cluster. Every read is verified.
 """
 
 import argparse
@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -30,12 +31,15 @@ from harness.api import ApiClient, get_leader_process_name
 from harness.cluster import Cluster
 from harness.commands import BINARY
 from harness.ports import reserve_ports
+from harness.waiting import wait_until
 
 DISKS_PER_NODE = 12
 RACK_COUNT = 3
 VOLUME_SIZE = 4 << 30
 CONCURRENT_CREATION_COUNT = 128
 PHASE_TIMEOUT_SECONDS = 120
+SNAPSHOT_COMPLETION_SECONDS = 10
+SECONDS_PER_DAY = 86400
 COUNTED_EVENTS = ("manager_failover", "manager_handover", "link_failed", "node_failed")
 # The name of the PID files, by the role's title.
 PROCESS_PATTERNS = {
@@ -213,6 +217,35 @@ class MetadataLoadBenchmark:
         indexes = [index for index in self.attached_indexes if managers[index] == node]
         self.run_client_phase("Node killed", attached_clients.overwrite_block, indexes, node)
 
+    def take_scheduled_snapshots(self) -> list[OperationResult]:
+        """Make a snapshot of every volume due at once. A volume without one has failed."""
+        due_time = int(time.time()) + 2
+        offset = f"--offset={due_time % SECONDS_PER_DAY}s"
+        self.cluster.run(
+            "schedule", "set", "daily", "--every=1d", "--keep=1", "--spread=0s", offset
+        )
+        time.sleep(max(0, due_time + 1 - time.time()))
+        wait_until(
+            lambda: self.cluster.run_json("schedule", "list")["delay_seconds"] == 0,
+            "every snapshot has started",
+            timeout_seconds=self.arguments.volumes,
+            poll_interval_seconds=1,
+        )
+        time.sleep(SNAPSHOT_COMPLETION_SECONDS)
+        clock_offset = time.monotonic() - time.time()
+        end_times = {
+            snapshot["volume"]: datetime.fromisoformat(snapshot["creation_time"]).timestamp()
+            for snapshot in self.cluster.run_json("snapshot", "list")["snapshots"]
+        }
+        return [
+            OperationResult(
+                index,
+                clock_offset + end_times.get(f"v{index}", due_time),
+                has_failed=f"v{index}" not in end_times,
+            )
+            for index in range(self.arguments.volumes)
+        ]
+
     def restart_cluster(self) -> None:
         self.pool.run_operation(
             attached_clients.detach_client, self.attached_indexes, PHASE_TIMEOUT_SECONDS
@@ -227,6 +260,7 @@ class MetadataLoadBenchmark:
         self.run_load_phase("All write")
         self.kill_busiest_node()
         self.run_load_phase("All write after that")
+        self.run_phase("First snapshots, by a schedule", self.take_scheduled_snapshots)
         self.run_load_phase("Leader killed; all write", get_leader_process_name(self.cluster))
         self.restart_cluster()
 

@@ -206,8 +206,9 @@ class SpindownDriver(driver.VolumeDriver):
         target = get_volume_target(volume.name)
         with ignore_api_error("not_found"):
             # A crash of this service during create_cloned_volume leaves such a snapshot.
+            # Cinder does not know those of a schedule either.
             for snapshot in self._api.call("GET", f"{target}/snapshots")["snapshots"]:
-                if snapshot["name"].startswith(TEMPORARY_SNAPSHOT_PREFIX):
+                if snapshot["name"].startswith(TEMPORARY_SNAPSHOT_PREFIX) or snapshot["schedule"]:
                     self._delete_snapshot(volume.name, snapshot["name"])
             try:
                 self._api.call("DELETE", target)
