@@ -1,4 +1,5 @@
 #include "manager/testing/manager_fixture.h"
+#include "metadata/records.h"
 
 namespace spindown::manager {
 namespace {
