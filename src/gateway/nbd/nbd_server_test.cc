@@ -102,6 +102,25 @@ TEST_F(NbdServerTest, ConcurrentRequestsAreBounded) {
   EXPECT_EQ(connection->to_client.size(), 1500 * (sizeof(SimpleReply) + kSectorSize));
 }
 
+TEST_F(NbdServerTest, WritePassesReadsThatWaitForABoot) {
+  read_delay = 1min;
+  const auto connection = OpenExport();
+  SendBytes(*connection, EncodeRequests(kCommandRead, 2500, kSectorSize));
+  SendRequest(*connection, kCommandTrim, kSectorSize);
+  world.RunFor(3s);
+  EXPECT_EQ(connection->to_client, ViewBytes(SimpleReply{}));
+}
+
+TEST_F(NbdServerTest, WaitingReadsAreBounded) {
+  read_delay = 8s;
+  const auto connection = OpenExport();
+  SendBytes(*connection, EncodeRequests(kCommandRead, 5000, kSectorSize));
+  world.RunFor(7s);
+  EXPECT_EQ(received_reads.size(), 1024 + (kMaxPayloadSize / 4 / (4 * kKiB + kSectorSize)));
+  world.RunFor(1min);
+  EXPECT_EQ(connection->to_client.size(), 5000 * (sizeof(SimpleReply) + kSectorSize));
+}
+
 TEST_F(NbdServerTest, DisconnectWaitsForOutstandingRequests) {
   write_delay = 1s;
   const auto connection = OpenExport();

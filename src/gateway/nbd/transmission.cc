@@ -10,6 +10,7 @@
 #include "gateway/nbd/protocol.h"
 #include "gateway/nbd/reply_writer.h"
 #include "gateway/nbd/request_input.h"
+#include "gateway/nbd/waiting_reads.h"
 #include "metadata/snapshot_records.h"
 #include "runtime/semaphore.h"
 
@@ -111,7 +112,9 @@ class Transmission {
         stream_(options.stream),
         volume_(*options.negotiated.volume),
         replies_(stream_, options.negotiated.has_structured_replies),
-        connection_buffer_(options.config.connection_buffer_size) {}
+        connection_buffer_(options.config.connection_buffer_size),
+        waiting_reads_(options.clock, options.shared_buffer, volume_.volume_id(),
+                       options.config.buffer_size / 4) {}
 
   Task<Result<>> ServeRequests() {
     TaskScope monitor_scope;
@@ -165,6 +168,7 @@ class Transmission {
     TaskScope scope;
     scope.Spawn(ReserveMemory(size, cost, connection_bytes, promise));
     while (!reserved.is_ready()) {
+      waiting_reads_.ReleaseConnectionBuffer();
       if (co_await options_.clock.WaitFor(reserved.completed(), kConnectionCheckInterval)) break;
       if (Result<> open = co_await input_.CheckConnection(); !open) co_return open;
       CancelUnanswerableQueries();
@@ -200,8 +204,7 @@ class Transmission {
   }
 
   Task<> ServeRequest(Request request, Payload data, Reservation reservation) {
-    const Result<> result =
-        co_await ExecuteRequest(request, std::move(data), reservation.shared_memory);
+    const Result<> result = co_await ExecuteRequest(request, std::move(data), reservation);
     if (HasError(result, ErrorCode::kDetached)) co_return CloseFencedConnection(result.error());
     if (!result) {
       replies_.SendError(request, ToErrorValue(result.error().code), result.error().message);
@@ -217,10 +220,14 @@ class Transmission {
   }
 
   // Sends the reply only on success.
-  Task<Result<>> ExecuteRequest(Request request, Payload data, BufferPool::Lease& lease) {
+  Task<Result<>> ExecuteRequest(Request request, Payload data, Reservation& reservation) {
+    BufferPool::Lease& lease = reservation.shared_memory;
     GrantLease& grant_lease = options_.grant_lease;
     if (grant_lease.HasExpired()) co_await grant_lease.WaitForRenewal();
     if (request.type == kCommandRead) {
+      WaitingReads::Read waiting{.size = request.length,
+                                 .connection_bytes = reservation.connection_bytes};
+      waiting_reads_.AddRead(waiting);
       const Result<Payload> read =
           co_await (lease ? ReadEvictably(options_.clock, volume_, request.range(),
                                           options_.shared_buffer, lease)
@@ -325,6 +332,7 @@ class Transmission {
   RequestInput input_{stream_};
   ReplyWriter replies_;
   Semaphore connection_buffer_;
+  WaitingReads waiting_reads_;
   Semaphore private_buffer_{kPrivateBufferSize};
   uint64_t pending_transfer_count_ = 0;
   uint64_t completed_transfer_count_ = 0;
