@@ -1552,6 +1552,8 @@ components:
         home_count: {type: integer}
         is_evacuating: {type: boolean}
         is_removal_pending: {type: boolean}
+        is_slow: {type: boolean, description: "It is slower than its peers, and is avoided."}
+        slow_disks: {type: array, items: {type: integer}, description: The indexes of such disks.}
         is_restart_pending: {type: boolean}
         is_in_maintenance: {type: boolean}
         disks: {type: array, items: {$ref: "#/components/schemas/DiskMeter"}}
@@ -1608,6 +1610,7 @@ components:
         capacity_bytes: {type: integer}
         live_log_bytes: {type: integer}
         log_fill_fraction: {type: number}
+        is_slow: {type: boolean, description: "It is slower than its peers, and is avoided."}
         replacement: {enum: [null, evacuating, ready]}
         state: {$ref: "#/components/schemas/DiskState"}
         watts: {type: number}

@@ -85,6 +85,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} disks have failed."
+      - alert: SpindownNodeSlow
+        expr: spindown_node_slow == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is slower than its peers."
+      - alert: SpindownDiskSlow
+        expr: spindown_node_slow_disks > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk of node {{ $labels.node }} is slower than its peers."
       - alert: SpindownBmcSilent
         expr: spindown_node_bmc_silent == 1
         for: 5m

@@ -131,6 +131,23 @@ tests:
             exp_annotations: {summary: "The BMC of node n01 does not answer."}
   - interval: 1m
     input_series:
+      - {series: 'spindown_node_slow{node="n01"}', values: 0x9 1x19}
+      - {series: 'spindown_node_slow_disks{node="n02"}', values: 0x9 2x19}
+    alert_rule_test:
+      - {alertname: SpindownNodeSlow, eval_time: 19m}
+      - alertname: SpindownNodeSlow
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n01}
+            exp_annotations: {summary: "Node n01 is slower than its peers."}
+      - {alertname: SpindownDiskSlow, eval_time: 19m}
+      - alertname: SpindownDiskSlow
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: n02}
+            exp_annotations: {summary: "A disk of node n02 is slower than its peers."}
+  - interval: 1m
+    input_series:
       - {series: 'spindown_node_bmc_rejected{node="n01"}', values: 0x9 1x9}
       - {series: 'spindown_unmetered_machines', values: 1x19}
       - {series: 'spindown_power_cap_watts', values: _x10 1000x9}

@@ -34,6 +34,7 @@ void PrintDiskTable(const ApiJson& response) {
                                                 {"DISK", "index"},
                                                 {"IDENTITY", "identity"},
                                                 {"STATE", "state"},
+                                                {"SLOW", "is_slow"},
                                                 {"WATTS", "watts"},
                                                 {"SPIN-UPS", "spin_up_count"},
                                                 {"HOMES", "home_count"},

@@ -125,7 +125,8 @@ std::string FormatBrokenLinks(const ApiJson& links) {
 }
 
 bool IsNodeUnhealthy(const ApiJson& node) {
-  return node.at("power_state") == "failed" ||
+  return node.at("power_state") == "failed" || node.at("is_slow") ||
+         !node.at("slow_disks").empty() ||
          std::ranges::any_of(node.at("disks"),
                              [](const ApiJson& disk) { return disk.at("state") == "failed"; });
 }
@@ -204,6 +205,13 @@ void PrintNodeTable(const ApiJson& response) {
   for (const ApiJson& node : response.at("nodes")) {
     const std::string error = node.value("bmc_error", "");
     if (!error.empty()) fmt::print("BMC of {}: {}\n", FormatValue(node.at("name")), error);
+    if (node.at("is_slow")) {
+      fmt::print("{} is slower than its peers, and is avoided.\n", FormatValue(node.at("name")));
+    }
+    for (const ApiJson& index : node.at("slow_disks")) {
+      fmt::print("Disk {} of {} is slower than its peers, and is avoided.\n", FormatValue(index),
+                 FormatValue(node.at("name")));
+    }
   }
 }
 

@@ -13,6 +13,7 @@
 #include "controller/membership/link_table.h"
 #include "controller/membership/node_service.h"
 #include "controller/membership/off_node_monitor.h"
+#include "controller/membership/outlier_detector.h"
 #include "controller/membership/rack_monitor.h"
 #include "controller/membership/standby_registry.h"
 #include "controller/membership/term_verifier.h"
@@ -234,6 +235,7 @@ class Leader {
   OffNodeMonitor off_nodes_{environment_, events_, cluster_, limits_, history_};
   IsolationDetector isolation_{environment_, store_, events_, cluster_};
   LinkTable links_{environment_, store_, events_, cluster_, failure_detector_};
+  OutlierDetector outliers_{environment_, events_, cluster_};
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   RequestProfile profile_;
   GatewayRegistry gateways_{environment_, store_};

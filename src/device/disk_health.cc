@@ -7,6 +7,15 @@ namespace {
 
 constexpr uint32_t kMaxSlowCommandCount = 16;
 constexpr Duration kSlowServiceTime = 500ms;
+// The history of a busy disk thus spans seconds.
+constexpr Duration kMinSampleInterval = 200ms;
+
+// Inner tracks transfer at half the rate of outer ones.
+Duration GetMaxServiceTime(uint64_t size, const AccessCosts& costs) {
+  const double rate = costs.transfer_bytes_per_second;
+  return costs.full_seek_time + costs.rotation_time +
+         FromSeconds(rate == 0 ? 0 : 2 * static_cast<double>(size) / rate);
+}
 
 }  // namespace
 
@@ -32,8 +41,14 @@ void DiskHealth::Fail(std::string_view reason, std::optional<FailedCommand> comm
   failed_.NotifyAll();
 }
 
-void DiskHealth::RecordCommand(bool is_slow) {
-  slow_command_count_ = is_slow ? slow_command_count_ + 1 : 0;
+void DiskHealth::RecordCommand(Duration service_time, uint64_t size, const AccessCosts& costs,
+                               TimePoint now) {
+  if (now >= next_sample_time_ && service_time > 0s) {
+    next_sample_time_ = now + kMinSampleInterval;
+    lateness_.AddSample(service_time >=
+                        GetMaxServiceTime(size, costs) + LatenessHistory::kMinLateness);
+  }
+  slow_command_count_ = IsSlowCommand(service_time, size, costs) ? slow_command_count_ + 1 : 0;
   if (slow_command_count_ < kMaxSlowCommandCount) return;
   Fail(fmt::format("{} consecutive accesses took at least {} ms", kMaxSlowCommandCount,
                    kSlowServiceTime / 1ms),

@@ -5,6 +5,7 @@
 
 #include "base/device_info.h"
 #include "base/identifiers.h"
+#include "base/lateness_history.h"
 #include "base/result.h"
 #include "device/io_context.h"
 #include "runtime/runtime.h"
@@ -46,13 +47,17 @@ class DiskHealth {
 
   // Only the first call has an effect.
   void Fail(std::string_view reason, std::optional<FailedCommand> command = std::nullopt);
-  // Fails a persistently slow disk.
-  void RecordCommand(bool is_slow);
+  // Fails a disk whose commands persistently satisfy IsSlowCommand. `now` is model time.
+  void RecordCommand(Duration service_time, uint64_t size, const AccessCosts& costs, TimePoint now);
+  // Empty for a device without service times.
+  const LatenessHistory& lateness() const { return lateness_; }
 
  private:
   std::optional<Error> failure_;
   std::optional<FailedCommand> failed_command_;
   uint32_t slow_command_count_ = 0;  // Consecutive.
+  LatenessHistory lateness_;
+  TimePoint next_sample_time_ = TimePoint::min();
   Probes& probes_;
   const DiskOwner& owner_;
   uint32_t disk_index_;

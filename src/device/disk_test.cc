@@ -469,6 +469,26 @@ TEST_F(DiskTest, PersistentlySlowDiskFails) {
   ExpectFailure("consecutive accesses");
 }
 
+TEST_F(DiskTest, ReportSamplesLateServiceTimesButNoQueueing) {
+  const auto read_for = [&](Duration duration) {
+    for (const TimePoint end = world_.clock().GetTime() + duration;
+         world_.clock().GetTime() < end;) {
+      std::vector<Future<Result<Payload>>> reads;
+      while (reads.size() < 8) reads.push_back(StartRead({reads.size() * 64 * kMiB, kSectorSize}));
+      for (const auto& read : reads) ASSERT_TRUE(world_.RunToCompletion(read));
+    }
+  };
+  ASSERT_TRUE(Read());
+  read_for(10s);
+  EXPECT_EQ(GetDisk().BuildReport().access_lateness.sample_count, LatenessHistory::kMaxSampleCount);
+  EXPECT_EQ(GetDisk().BuildReport().access_lateness.CountLateSamples(), 0);
+  disks_->InjectFault(0, {.access_delay = 30ms});
+  read_for(2s);
+  EXPECT_FALSE(GetDisk().BuildReport().access_lateness.IsPersistentlyLate());
+  read_for(5s);
+  EXPECT_TRUE(GetDisk().BuildReport().access_lateness.IsPersistentlyLate());
+}
+
 TEST_F(DiskTest, SlowDiskReturnsOnlyOnceItIsFastAgain) {
   ReadGeneration();
   disks_->InjectFault(0, {.access_delay = 1s});

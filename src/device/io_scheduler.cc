@@ -389,8 +389,8 @@ void IoScheduler::HandleCompletion(DeviceCommand& completed) {
     }
     statistics_.busy_times[std::to_underlying(priority)] += command->service_time;
     operation.service_time += command->service_time;
-    options_.health.RecordCommand(IsSlowCommand(command->service_time, command->range.length,
-                                                options_.device.GetInfo().access));
+    options_.health.RecordCommand(command->service_time, command->range.length,
+                                  options_.device.GetInfo().access, now);
   }
   if (command->unreadable_range.length > 0) options_.runtime.probes.RecordHit("disk.medium_error");
   if (command->error) {

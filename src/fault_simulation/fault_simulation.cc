@@ -13,6 +13,7 @@
 #include "fault_simulation/metadata_checker.h"
 #include "fault_simulation/metadata_faults.h"
 #include "fault_simulation/operator_commands.h"
+#include "fault_simulation/outlier_checker.h"
 #include "fault_simulation/overload_simulation.h"
 #include "fault_simulation/power_command_checker.h"
 #include "fault_simulation/power_off_checker.h"
@@ -102,6 +103,7 @@ class FaultSimulation {
       rack_checker_.CheckChanges();
       power_off_checker_.ObservePlan();
       status_checker_.CheckCopyCounts();
+      outlier_checker_.CheckSlowUnits();
       if (is_tracing_) TraceProbes();
       return phase.empty() || !context_.violation.empty();
     };
@@ -189,6 +191,7 @@ class FaultSimulation {
   MetadataChecker metadata_checker_{context_};
   PowerOffChecker power_off_checker_{context_, durability_};
   StatusChecker status_checker_{context_, durability_};
+  OutlierChecker outlier_checker_{context_};
   RackChecker rack_checker_{context_};
   CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};

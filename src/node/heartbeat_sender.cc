@@ -15,6 +15,8 @@ constexpr Duration kMinCallTimeout = 500ms;
 constexpr Duration kLateResponseTimeout = 5s;
 // After a late response, a timeout is no reason to look for another leader for this time.
 constexpr Duration kLateLeaderLifetime = 1500ms;
+// A longer report adds to the round trip, so the HeartbeatDelaySampler ignores it.
+constexpr size_t kMaxSampledVolumeCount = 64;
 
 }  // namespace
 
@@ -22,15 +24,18 @@ Task<> HeartbeatSender::SendHeartbeats() {
   Clock& clock = options_.runtime.clock;
   TaskScope calls;
   TaskScope leader_lookup;
+  TaskScope sampling;
+  sampling.Spawn(delay_sampler_.RunLoop(options_.interval));
   bool has_report_timed_out = false;
   for (;;) {
     const TimePoint start_time = clock.GetTime();
     Result<> outcome = std::unexpected(Error{});
     bool has_report = false;
     if (leader_) {
+      const bool is_periodic = options_.runtime.model_clock.GetTime() >= next_report_time_;
       HeartbeatRequest request = BuildRequest();
       has_report = request.report.has_value();
-      outcome = co_await SendHeartbeat(std::move(request), calls);
+      outcome = co_await SendHeartbeat(std::move(request), is_periodic, calls);
     }
     const bool is_late = HasError(outcome, ErrorCode::kTimeout);
     if (outcome) {
@@ -54,7 +59,13 @@ Task<> HeartbeatSender::SendHeartbeats() {
 }
 
 // Fails with kTimeout when the next heartbeat is due. The call then continues in `calls`.
-Task<Result<>> HeartbeatSender::SendHeartbeat(HeartbeatRequest request, TaskScope& calls) {
+Task<Result<>> HeartbeatSender::SendHeartbeat(HeartbeatRequest request, bool is_periodic,
+                                              TaskScope& calls) {
+  const bool is_sampled =
+      !is_periodic &&
+      (!request.report || request.report->volumes.size() <= kMaxSampledVolumeCount) &&
+      !options_.runtime.network.GetPeerStatus(*leader_).has_send_backlog;
+  const TimePoint send_time = options_.runtime.clock.GetTime();
   const Promise<Result<>> promise;
   calls.Spawn(CallLeader(std::move(request), promise));
   const Future<Result<>> outcome = promise.GetFuture();
@@ -63,7 +74,11 @@ Task<Result<>> HeartbeatSender::SendHeartbeat(HeartbeatRequest request, TaskScop
       !co_await options_.runtime.clock.WaitFor(outcome.completed(), timeout)) {
     promise.SetValue(MakeError(ErrorCode::kTimeout, "the leader is late"));
   }
-  co_return co_await outcome;
+  const Result<> result = co_await outcome;
+  if (is_sampled && (result || HasError(result, ErrorCode::kTimeout))) {
+    delay_sampler_.RecordRoundTrip(options_.runtime.clock.GetTime() - send_time);
+  }
+  co_return result;
 }
 
 // It continues after `outcome` is set. If a late response were discarded, a busy leader would have
@@ -95,6 +110,7 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
   request.known_version = known_version_;
   request.view_cursor = view_cursor_;
   request.position = position_;
+  request.previous_delay = delay_sampler_.TakeSample();
   request.unlisted_revision = options_.get_unlisted_revision();
   const TimePoint now = options_.runtime.model_clock.GetTime();
   const bool is_periodic = now >= next_report_time_;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "metadata/metadata_store.h"
+#include "node/heartbeat_delay_sampler.h"
 #include "node/report_filter.h"
 #include "rpc/control_messages.h"
 #include "runtime/runtime.h"
@@ -23,6 +24,7 @@ struct HeartbeatSenderOptions {
   std::function<Revision()> get_unlisted_revision;
   // Receives the responses in version order.
   std::function<void(const HeartbeatResponse&)> apply_response;
+  std::function<Duration()> get_cpu_time;  // See NodeOptions.
 };
 
 // The node's side of rpc/control_messages.h. It keeps calling the last known leader while the
@@ -46,7 +48,7 @@ class HeartbeatSender {
   uint64_t leader_term() const { return leader_term_; }
 
  private:
-  Task<Result<>> SendHeartbeat(HeartbeatRequest request, TaskScope& calls);
+  Task<Result<>> SendHeartbeat(HeartbeatRequest request, bool is_periodic, TaskScope& calls);
   Task<> CallLeader(HeartbeatRequest request, Promise<Result<>> outcome);
   HeartbeatRequest BuildRequest();
   void HandleResponse(const HeartbeatResponse& response);
@@ -62,6 +64,7 @@ class HeartbeatSender {
   bool is_term_unconfirmed_ = false;
   TimePoint late_leader_expiry_time_;
   ReportFilter report_filter_;
+  HeartbeatDelaySampler delay_sampler_{options_.runtime.clock, options_.get_cpu_time};
   bool is_report_requested_ = false;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;

@@ -29,7 +29,8 @@ struct NodeOptions {
   std::string system_uuid;
   std::string data_directory;
   uint32_t process_id = 0;
-  bool should_take_over = false;  // `--take-over`; see node/address_change.h.
+  bool should_take_over = false;           // `--take-over`; see node/address_change.h.
+  std::function<Duration()> get_cpu_time;  // Of the event loop's thread. Unset in virtual time.
 };
 
 // One boot of a storage server: its loggers, extent stores and volume managers. It serves on

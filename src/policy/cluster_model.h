@@ -41,7 +41,7 @@ struct NodeModel : ObservedNode, LearnedNode {
   bool has_homes() const { return std::ranges::any_of(disks, &DiskModel::has_homes); }
   bool has_log_disk() const {
     return !is_evacuating && !is_avoided && std::ranges::any_of(disks, [](const DiskModel& disk) {
-      return disk.is_usable && !disk.is_retired;
+      return disk.is_usable && !disk.is_retired && !disk.is_avoided;
     });
   }
   // True if its homes lack only recent data, as at the end of a catch-up.

@@ -2,6 +2,7 @@
 
 // The input of placement and power policies. The controller maintains it incrementally.
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -23,7 +24,10 @@ struct NodeObservation {
   // Its host stays powered after its node has exited, because the BMC does not accept requests.
   bool is_shutdown_blocked = false;
   bool is_missing_witness = false;  // No manager starts until enough such nodes have booted once.
+  bool is_slow = false;             // See OutlierDetector.
+  std::vector<uint32_t> slow_disk_indexes;
 
+  bool IsDiskSlow(uint32_t index) const { return std::ranges::count(slow_disk_indexes, index) > 0; }
   bool has_power_control() const { return !record.bmc_url.empty() && !is_bmc_rejected; }
   std::map<uint32_t, uint64_t> unlisted_bytes;  // By disk index: homes that no volume lists.
 

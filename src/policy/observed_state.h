@@ -41,6 +41,7 @@ struct ObservedDisk {
   double max_read_rate = 0;  // See GetMaxReadRate.
   bool is_usable = true;     // Neither it nor its node has failed.
   bool is_retired = false;
+  bool is_avoided = false;    // It is slow, or its node is avoided.
   bool is_destroyed = false;  // As declared by an operator.
   bool has_homes = false;
   std::vector<VolumeId> volumes;  // Sorted. Those with a footprint on it.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/lateness_history.h"
 #include "base/request_profile.h"
 #include "base/units.h"
 #include "rpc/method.h"
@@ -32,6 +33,7 @@ struct DiskReport {
   std::optional<WallTime> verified_time;
   // Its enclosure has powered it off. The state is kStandby, because any I/O still wakes it.
   bool is_slot_off = false;
+  LatenessHistory access_lateness;  // Of service times, which exclude queueing.
 };
 
 // At this log_fill_fraction or backlog_fraction, managers slow writes down and force reclaim.
@@ -161,6 +163,7 @@ struct DiskView {
   std::optional<uint8_t> break_even_bit_width;
   bool is_lost = false;     // Its node is off, and has OffState::is_lost.
   bool may_return = false;  // Its node is absent, but within its repair delay.
+  bool is_slow = false;     // It or its node is an outlier; see OutlierDetector.
   bool operator==(const DiskView&) const = default;
 };
 
@@ -280,6 +283,9 @@ struct HeartbeatRequest {
   int64_t unlisted_revision = 0;              // Of the node's UnlistedDataRecord.
   uint64_t restore_generation = 0;            // Of the store in which this boot registered.
   LeaderTime report_time;  // `report` describes all volumes of the node after this time.
+  // The lateness of a timer plus the round trip of an earlier heartbeat, on the unscaled clock. Set
+  // at most once in a heartbeat interval, and not if the node's own load can explain it.
+  std::optional<Duration> previous_delay;
 };
 
 // From the controller: send a heartbeat with a report now. It shortens the delivery of an urgent

@@ -10,11 +10,12 @@ struct ControllerConfig {
   Duration reset_delay = 30s;
   Duration repair_delay = 15min;
   Duration rack_repair_delay = 4h;
-  Duration off_check_interval = 72h;
+  Duration off_check_interval = 11h;  // Leaves an hour for the queue of checks.
   Duration boot_interval = 200ms;
   Duration emergency_hold_time = 10min;
   uint32_t max_concurrent_recoveries = 4096;
   uint32_t handovers_per_second = 16;
+  uint32_t max_slow_percent = 5;
   bool allows_majority_cold_start = false;
   Duration min_plan_interval{};
 
@@ -45,6 +46,9 @@ struct ControllerConfig {
                        {1, 100000}, "Volume managers that may recover at the same time.");
     visitor.VisitCount("controller.handovers_per_second", handovers_per_second, {1, 100000},
                        "Rate limit of manager moves that no failure or power-off requires.");
+    visitor.VisitCount("controller.max_slow_percent", max_slow_percent, {0, 25},
+                       "Share of the nodes, and of the disks, that may be avoided as slow at the "
+                       "same time, rounded up. 0 disables the detection.");
     visitor.VisitDuration("controller.min_plan_interval_ms", min_plan_interval, {0s, 1min},
                           "Least time from one plan to the next. It saves processor time, and "
                           "delays every step of a boot, a shed or a failover.");

@@ -115,6 +115,9 @@ void AddNodeAlerts(const Leader& leader, const NodeEntry& node, AlertList& alert
   if (status.power_state == NodePowerState::kFailed) {
     alerts.AddWarning("NodeFailed", "Failed nodes", explain(status.reason));
   }
+  if (node.observation.is_slow) {
+    alerts.AddWarning("NodeSlow", "Nodes are slower than their peers", name);
+  }
   if (node.is_bmc_silent) {
     alerts.AddWarning("BmcSilent", "BMCs do not answer", explain(node.bmc_error));
   }
@@ -128,6 +131,9 @@ void AddNodeAlerts(const Leader& leader, const NodeEntry& node, AlertList& alert
     const auto get_name = [&] { return fmt::format("disk {} of {}", index, name); };
     if (node.observation.disks[index].state == DiskState::kFailed) {
       alerts.AddWarning("DiskFailed", "Failed disks", get_name());
+    }
+    if (node.observation.IsDiskSlow(index)) {
+      alerts.AddWarning("DiskSlow", "Disks are slower than their peers", get_name());
     }
     if (leader.timeline().CountDailySpinUps(node, index) > kMaxDailySpinUpCount) {
       alerts.AddWarning("DiskCyclingTooOften", "Disks spin up too often", get_name());

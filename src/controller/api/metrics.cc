@@ -122,6 +122,9 @@ void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
                         {labels[0], {"disk", std::to_string(index)}});
     }
     add("node_failed", "1 if the node has failed.", status.power_state == NodePowerState::kFailed);
+    add("node_slow", "1 if the node is avoided as slow.", node.observation.is_slow);
+    add("node_slow_disks", "Disks of the node that are avoided as slow.",
+        node.observation.slow_disk_indexes.size());
     add("node_bmc_silent", "1 if the BMC did not answer the last request.", node.is_bmc_silent);
     add("node_bmc_rejected", "1 if the BMC may belong to another server.",
         node.observation.is_bmc_rejected);

@@ -73,6 +73,8 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
           {"is_evacuating", record.is_evacuating},
           {"is_removal_pending", record.is_removal_pending},
           {"is_in_maintenance", record.is_in_maintenance},
+          {"is_slow", node.observation.is_slow},
+          {"slow_disks", node.observation.slow_disk_indexes},
           {"is_restart_pending", IsRestartPending(record)},
           {"disks", std::move(disks)}};
 }
@@ -94,6 +96,7 @@ ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStat
       {"capacity_bytes", node.record().home_capacity},
       {"live_log_bytes", report.live_log_bytes},
       {"log_fill_fraction", report.log_fill_fraction},
+      {"is_slow", node.observation.IsDiskSlow(index)},
       {"replacement", nullptr}};
   if (node.IsDiskRetired(index)) {
     const bool is_ready =

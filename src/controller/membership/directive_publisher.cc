@@ -97,18 +97,20 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
   for (uint32_t index = 0; index < record.disk_count; ++index) {
     const DiskPlan plan = GetDiskPlan(node_plan, index);
     const DiskState state = node.observation.disks[index].state;
-    view.disks.push_back({.state = state == DiskState::kActive ? DiskState::kIdle : state,
-                          .reclaim_mode = plan.reclaim_mode,
-                          .is_read_preferred = plan.is_read_preferred,
-                          .should_drain_log = plan.should_drain_log || is_draining ||
-                                              is_restarting || IsLeaving(record, index),
-                          .is_drain_urgent = plan.is_drain_urgent || is_restarting,
-                          .is_kept_spinning = !plan.directive.idle_timeout,
-                          .is_destroyed = IsDestroyed(record, index),
-                          .is_lost = (record.off_state.is_lost && !node.is_running()) ||
-                                     node.IsStoppedForMaintenance(),
-                          .may_return = node.IsAbsent() && !node.has_repair_delay_passed &&
-                                        !IsLeaving(record, index)});
+    view.disks.push_back(
+        {.state = state == DiskState::kActive ? DiskState::kIdle : state,
+         .reclaim_mode = plan.reclaim_mode,
+         .is_read_preferred = plan.is_read_preferred,
+         .should_drain_log =
+             plan.should_drain_log || is_draining || is_restarting || IsLeaving(record, index),
+         .is_drain_urgent = plan.is_drain_urgent || is_restarting,
+         .is_kept_spinning = !plan.directive.idle_timeout,
+         .is_destroyed = IsDestroyed(record, index),
+         .is_lost =
+             (record.off_state.is_lost && !node.is_running()) || node.IsStoppedForMaintenance(),
+         .may_return =
+             node.IsAbsent() && !node.has_repair_delay_passed && !IsLeaving(record, index),
+         .is_slow = node.observation.is_slow || node.observation.IsDiskSlow(index)});
     if (index < record.devices.size()) {
       view.disks.back().break_even_bit_width =
           std::bit_width(record.devices[index].access.GetBreakEvenSize());

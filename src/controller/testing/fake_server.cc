@@ -105,6 +105,7 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     request.report_time = delayed_report_time.value_or(leader_time_);
     request.restore_generation = restore_generation;
     request.unlisted_revision = unlisted_revision;
+    request.previous_delay = heartbeat_delay;
     const auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
                                             std::move(request), 500ms);
     if (!response || response->version < version) continue;
@@ -125,6 +126,9 @@ NodeReport FakeServer::BuildReport() const {
   report.disks.resize(config_.node.disk_count);
   for (size_t index = 0; index < directive.disks.size(); ++index) {
     if (!directive.disks[index].idle_timeout) report.disks[index].state = DiskState::kIdle;
+  }
+  for (const auto& [index, lateness] : disk_lateness) {
+    report.disks[index].access_lateness = lateness;
   }
   if (has_failed_disk) report.disks[0].state = DiskState::kFailed;
   for (const auto& [id, volume] : reports) {

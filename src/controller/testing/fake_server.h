@@ -61,6 +61,8 @@ class FakeServer final : public ServerProcess {
   bool has_damaged_homes = false;
   uint64_t restore_generation = 0;
   Revision unlisted_revision = 0;
+  std::optional<Duration> heartbeat_delay;
+  std::map<uint32_t, LatenessHistory> disk_lateness;  // By disk index.
   NodeId leaving_home_node = 0;
 
   // The state of the node, which tests inspect and modify.

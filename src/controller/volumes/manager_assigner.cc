@@ -186,8 +186,9 @@ NodeId ManagerAssigner::SelectUnplannedManager(Round& round) const {
   std::optional<std::tuple<bool, uint32_t, NodeId>> best;
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.power_state() != NodePowerState::kOn || !node.is_known_to_peers ||
-        node.observation.is_partitioned || node.record().is_evacuating ||
-        IsStopExpected(node.record()) || !planner_.ShouldBePowered(id)) {
+        node.observation.is_partitioned || node.observation.is_slow ||
+        node.record().is_evacuating || IsStopExpected(node.record()) ||
+        !planner_.ShouldBePowered(id)) {
       continue;
     }
     const bool is_core = std::ranges::binary_search(planner_.plan().roles.core_nodes, id);

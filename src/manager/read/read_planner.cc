@@ -154,7 +154,7 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
     if (disk.outstanding_read_count > 0) return SourceRank::kSpinningUp;
     return is_log ? SourceRank::kStandbyLog : SourceRank::kStandbyHome;
   }
-  if (now < disk.slow_until) return SourceRank::kSlow;
+  if (now < disk.slow_until || disk.view.is_slow) return SourceRank::kSlow;
   if (is_log) return SourceRank::kSpinningLog;
   const bool is_client_read = priority_ == IoPriority::kClientRead;
   if (!is_client_read && !disk.AllowsBackgroundIo()) return SourceRank::kIdleHome;

@@ -76,7 +76,8 @@ double GetCatchUpPriority(const ClusterModel& model, const NodeModel& node) {
     if (!disk.is_usable || disk.pending_bytes == 0) continue;
     priority = std::max(priority, GetRelativeAge(model, disk));
   }
-  return priority;
+  // A catch-up that is half due shares the boot of a periodic check.
+  return node.is_check_due ? 2 * priority : priority;
 }
 
 }  // namespace

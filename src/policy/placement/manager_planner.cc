@@ -205,6 +205,7 @@ bool ManagerPlanner::PlanManagers(const ClusterModel& model, PowerPlan& plan) {
     NodeId& manager = plan.volumes[volume->id].manager;
     auto& [colocated_host, last_time] = colocations_[volume->id];
     if (colocated_host != 0 && (!model.IsAvailable(model.nodes[colocated_host]) ||
+                                model.nodes[colocated_host].is_avoided ||
                                 !model.IsWithin(last_time, kColocationHoldTime))) {
       colocated_host = 0;
     }

@@ -63,7 +63,7 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
       use.is_copying |= !group.copy_targets.empty();
     }
     if (volume.volume_class() == VolumeClass::kLatency) use.has_latency_home = true;
-    if (!model.nodes[id.node].is_avoided) {
+    if (!disk.is_avoided) {
       has_home = true;
       has_spinning_home = has_spinning_home || is_spinning;
     }
@@ -77,7 +77,7 @@ bool UsesOnlyServingDisks(const ClusterModel& model, const VolumeModel& volume) 
   const VolumeStates::Volume& state = model.GetState(volume);
   const auto can_serve = [&](const ServingDisk& disk) {
     const NodeModel& node = model.nodes[disk.id.node];
-    return model.IsPlannedOn(node) && !node.is_avoided &&
+    return model.IsPlannedOn(node) && !model.GetDisk(disk.id).is_avoided &&
            (!state.is_awake() || IsSpinning(model.GetDisk(disk.id).report.state));
   };
   return model.uses_summaries && volume.has_regular_homes &&
@@ -175,7 +175,7 @@ void DiskUse::Merge(const DiskUse& other) {
   if (other.cause) AddCause(*other.cause);
 }
 
-// A change of DiskModel::is_usable or NodeModel::is_avoided causes a full plan.
+// A change of DiskModel::is_usable or DiskModel::is_avoided causes a full plan.
 void DiskPlanner::MarkHomeDisks(const ClusterModel& model, DiskTable<DiskUse>& uses) {
   const std::vector<VolumeId> affected_ids =
       home_inputs_.FindAffectedVolumes(model, [&](const NodeModel& node, const DiskModel& disk) {

@@ -94,6 +94,14 @@ TEST_F(OffServerTest, DiskThatFailsWhileItsServerIsOffIsRepaired) {
   EXPECT_TRUE(WaitForRepair(kCheckInterval + 30min));
 }
 
+TEST_F(OffServerTest, DefaultIntervalFindsAFailedDiskWithin12Hours) {
+  const std::string seconds = std::to_string(ControllerConfig().off_check_interval / 1s);
+  ASSERT_TRUE(world_.RunToCompletion(
+      cluster_.FindLeader()->ChangeSettings({{"controller.off_check_interval_seconds", seconds}})));
+  GetServer().SetDiskFault(0, {.is_failed = true});
+  EXPECT_TRUE(WaitUntil([&] { return GetStatus().redundancy == 1; }, 12h));
+}
+
 TEST_F(OffServerTest, CheckOfAWorkingServerTakesOneShortBoot) {
   const BootId boot_id = GetNode().record().boot_id;
   EXPECT_FALSE(WaitUntil([&] { return GetServer().IsPowered(); }, kCheckInterval - 5min));

@@ -77,10 +77,10 @@ class SimulatedServer final : private ServerProcess {
   // Unlike SimulatedDisks::InjectFault, the fault survives restarts. A failed disk whose fault is
   // replaced by an empty one recovers at the next restart.
   void SetDiskFault(uint32_t disk_index, const DiskFault& fault);
+  bool HasHadDiskFault(uint32_t disk_index) const { return disk_faults_.contains(disk_index); }
   DiskFault GetDiskFault(uint32_t disk_index) const {
     return disk_faults_.contains(disk_index) ? disk_faults_.at(disk_index) : DiskFault();
   }
-  bool HasHadDiskFault(uint32_t disk_index) const { return disk_faults_.contains(disk_index); }
 
   void SetBmcResponsive(bool is_responsive) { is_bmc_responsive_ = is_responsive; }
   bool is_bmc_responsive() const { return is_bmc_responsive_; }
