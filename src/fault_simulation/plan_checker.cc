@@ -49,8 +49,15 @@ class CheckedPolicy final : public PowerPolicy {
   }
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override {
-    reference_->PlanMoves(cluster, lost_disks);
-    return policy_->PlanMoves(cluster, lost_disks);
+    std::vector<HomeMove> moves = policy_->PlanMoves(cluster, lost_disks);
+    const auto tie_fields = [](const HomeMove& move) {
+      return std::tie(move.volume, move.run_index, move.source, move.target);
+    };
+    if (!std::ranges::equal(moves, reference_->PlanMoves(cluster, lost_disks), {}, tie_fields,
+                            tie_fields)) {
+      options_.report_violation("plan: its moves differ from those of the full one");
+    }
+    return moves;
   }
   std::string SaveHistory(VolumeId volume) const override { return policy_->SaveHistory(volume); }
   void RestoreHistory(VolumeId volume, const std::string& history) override {

@@ -177,6 +177,7 @@ struct ClusterModel {
   double disk_slow_read_rate = 0;  // The sum of DiskModel::slow_read_rate.
   VolumeMap<VolumeActivity> activities;
   PlacementPrices placement_prices;
+  NodeTable<bool> is_meant_for_reserve;    // Consolidation leaves little hot data on it.
   std::vector<double> leading_run_shares;  // See UsageHistory::EstimateReadShares.
   SurgeHistory surges;
   StallBudget stall_budget;

@@ -95,6 +95,7 @@ struct HomeDemands {
 struct MigrationBatch {
   NodeDemands demands;
   NodeTable<std::optional<TimePoint>> last_move_times;  // Set while the node is in the batch.
+  DiskTable<std::optional<TimePoint>> disk_move_times;  // When the last move of each disk started.
 };
 
 // Under a cap, a swappable node may be powered off so that another can reclaim or serve a read. It

@@ -298,10 +298,14 @@ struct PolicyParameters {
   struct Placement {
     // The load of a new volume is unknown, so only this many share a disk while others are empty.
     size_t max_volumes_per_disk = 6;
+    // Under `adaptive`, once the core has first homes, a further server starts only beyond this.
+    size_t max_packed_volumes_per_disk = 96;
     // A volume within both limits is striped, because one disk cannot absorb its bursts.
     uint64_t max_small_volume_size = 64 * kGiB;
     double small_volume_disk_share = 0.5;
     size_t small_volume_stripe_width = 4;
+    // The consecutive runs of an import that lie on different disks. These fill a link.
+    size_t import_stripe_width = 8;
     // Once small volumes fill this share of a disk, larger ones rather start another server.
     double reserved_disk_fill = 0.1;
     // For the choice of the core, each volume counts as this share of a disk of resident data.
@@ -315,8 +319,6 @@ struct PolicyParameters {
     Duration busy_time_constant = 72h;
     // A shorter observation counts as if the rest of this time had been idle.
     Duration min_observed_time = 4h;
-    // The weight of the typical volume in the forecast of off-peak activity.
-    Duration busy_prior_time = 24h;
     Duration price_time_constant = 6h;
     // Only the first reads of an episode can stall, so a sample counts as at most this many, or as
     // `continued_weight` of that if the previous sample had reads too.
@@ -332,53 +334,77 @@ struct PolicyParameters {
     size_t leading_run_count = 8;
   } usage;
 
+  struct Tiers {
+    // The heat of a run is the wakes of a disk that is full of such runs, in start/stop budgets.
+    double max_cold_heat = 1;
+    double max_warm_heat = 1.7;
+    // The heat of a disk whose stalls are at the cut-off of the stall budget.
+    double stall_weight = 1.7;
+    // A run keeps the tier of its disk within this factor of a limit.
+    double hysteresis = 1.3;
+    // Being busy for all of the off-peak time counts as this many start/stop budgets.
+    double busy_weight = 8;
+    double max_cold_peak_share = 0.1;
+    double prior_wake_count = 1;
+    Duration prior_idle_time = 6h;
+    // A wake reaches a disk with certainty if that has 1 over this of the volume's reads.
+    double reads_per_wake = 8;
+    // A run has the tier of its volume unless its reads for each byte differ by this factor.
+    double min_read_skew = 3;
+    // A volume's use at the peak is known after this much of it, or else after 18 hours.
+    Duration min_peak_time = 2h;
+    // A volume without a request for this long is detached, if this share of the others had one.
+    Duration min_detached_time = 1h;
+    double min_requested_share = 0.8;
+  } tiers;
+
   struct Migration {
-    // A move must repay its energy within `horizon_factor` times the observed time.
     Duration min_learning_time = 2h;
-    int horizon_factor = 6;
-    Duration max_horizon = 72h;
-    // Volumes change servers only once their daily peak is likely to have been observed.
-    Duration min_volume_learning_time = 18h;
+    // A plan must repay its energy within this time.
+    Duration horizon = 72h;
     // Covers the servers of the other homes, the waits between copies, and wrong forecasts.
-    double copy_overhead_factor = 4;
-    Duration move_setup_time = 5s;
+    double copy_overhead_factor = 2;
     // For which the server of another home is powered, besides the copies.
     Duration min_batch_time = 5min;
-    // It stays powered for this long after a move, if a queued move needs it again.
+    // It stays powered for this long after a move.
     Duration batch_hold_time = 10min;
+    // A disk keeps spinning for this long after the start of a move that needs it.
+    Duration disk_hold_time = 20min;
     // However cheap, moves must save these watts, and this share of what their bytes cost to spin.
     double min_gain_watts = 0.5;
-    double min_gain_share = 0.4;
-    // Servers that reclaim complete the shed reserve for part of the time.
-    double reserve_price_factor = 0.5;
-    // Volumes leave a server only if the reserve is short for this share of a period, or to empty a
-    // server with at most this fill.
-    double min_reserve_shortage = 0.05;
-    double max_emptied_node_fill = 0.4;
+    // The same for each disk of a cell, unless the plan continues an unfinished one.
+    double min_gain_watts_per_disk = 0.04;
+    double min_gain_share = 0.2;
+    // The shed reserve has spare servers for bursts.
+    double reserve_margin = 1.05;
     // The share of a disk's start/stop budget that reclaim leaves to reads.
     double wake_cycle_share = 0.75;
     // A spin-up and the time after a read miss cost as much as spinning for this long.
     Duration wake_cost_time = 90s;
-    double max_target_load = 0.85;
-    double unknown_volume_load = 0.14;
+    // Loads are shares of the read rate that a disk sustains. A tier gets enough disks for the
+    // mean, and no move takes a disk beyond the maximum.
+    double mean_target_load = 0.85;
+    double max_target_load = 1;
+    // The runs of a hot volume that leave one disk go to several beyond this load.
+    double max_piece_load = 0.15;
+    double unknown_volume_load = 0.03;
+    // Each further disk of a resident volume spins all night, so its disks are loaded more heavily.
+    double resident_load_weight = 0.5;
     // The peak load of a volume counts in full if it is busy for this share of a period.
     double coinciding_busy_share = 0.5;
-    // Bounds of one search.
-    double heat_group_ratio = 1.5;
-    size_t max_prefix_count = 12;
-    size_t max_tried_set_count = 6;
-    size_t target_node_count = 6;
-    // Shares of what the departure of a set of runs saves for each byte.
-    double colder_target_margin = 0.05;
-    double max_eviction_cost_share = 0.5;
-    // Of two runs that cost the same on their new disk, the colder one is evicted.
-    double eviction_heat_weight = 0.3;
-    Duration search_interval = 1h;
-    size_t searches_per_call = 4;
-    // No search starts while this many servers have queued moves.
-    size_t min_moving_node_count = 6;
-    size_t nodes_per_moving_node = 4;
-    Duration max_queue_time = 36h;
+    // A plan may use the rest of a disk's headroom instead of a further disk.
+    double min_headroom_share = 0.7;
+    size_t max_cell_node_count = 80;
+    Duration plan_interval = 1h;
+    // An unfinished plan is replaced if none of its moves starts for this long.
+    Duration stall_timeout = 9min;
+    Duration balancing_interval = 5min;
+    // The moves in progress, in the size of the largest run.
+    double max_disk_backlog = 1.5;
+    double max_link_backlog = 10;
+    // No move starts while queueing uses this share of the allowed slow reads, and this rate.
+    double max_queueing_share = 0.6;
+    double min_allowed_slow_rate = 0.01;
   } migration;
 
   // They apply while queueing alone misses the target, whatever spins.

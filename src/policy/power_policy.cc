@@ -8,13 +8,9 @@
 #include "policy/logs/core_planner.h"
 #include "policy/logs/log_planner.h"
 #include "policy/logs/reclaim_planner.h"
-#include "policy/placement/consolidation_planner.h"
-#include "policy/placement/load_balancer.h"
 #include "policy/placement/manager_planner.h"
 #include "policy/placement/migration_batch.h"
-#include "policy/placement/mirror_planner.h"
-#include "policy/placement/rack_separation.h"
-#include "policy/placement/replacement_planner.h"
+#include "policy/placement/move_planner.h"
 #include "policy/placement/usage_learner.h"
 #include "policy/sleep/cycle_budget.h"
 #include "policy/sleep/disk_planner.h"
@@ -133,22 +129,7 @@ class PlanningPolicy final : public PowerPolicy {
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override {
     model_.UpdateMembership(cluster);
-    SpaceMap space(model_, cluster, lost_disks);
-    std::vector<HomeMove> moves = PlanReplacements(model_, lost_disks, space);
-    if (!moves.empty() || std::ranges::any_of(model_.decisions.cap.is_capped, std::identity())) {
-      return moves;
-    }
-    moves = PlanRackSeparation(model_, space);
-    if (!moves.empty() || cluster.should_reclaim_all) return moves;
-    ClusterLoad load = BuildClusterLoad(model_, space);
-    if (model_.config.policy.spreads_volumes) {
-      PlanSpreadingMoves(model_, space, load, moves);
-      PlanMirrorMoves(model_, space, load, moves);
-    }
-    if (model_.config.policy.consolidates_volumes) {
-      consolidation_planner_.PlanMoves(model_, space, load, moves);
-    }
-    return moves;
+    return move_planner_->PlanMoves(cluster, lost_disks);
   }
 
   std::string SaveHistory(VolumeId volume) const override {
@@ -270,7 +251,8 @@ class PlanningPolicy final : public PowerPolicy {
   DiskPlanner disk_planner_;
   LogPlanner log_planner_;
   ManagerPlanner manager_planner_;
-  ConsolidationPlanner consolidation_planner_;
+  // A preview shares it, and does not use it.
+  std::shared_ptr<MovePlanner> move_planner_ = std::make_shared<MovePlanner>(model_);
   PowerPlan plan_;
 };
 

@@ -31,6 +31,75 @@ TEST_F(ConsolidationTest, BusyVolumesLeaveTheServersThatTheShedReserveNeeds) {
   EXPECT_EQ(ApplyMovesFor(2h), 0);
 }
 
+// A provider's volumes, of which a tenth is detached and a tenth is written but never read. The
+// others are read in office hours, and get a burst every hour.
+class ProviderTest : public ConsolidationTest {
+ protected:
+  static constexpr VolumeId kVolumeCount = 400;
+
+  static bool IsCold(VolumeId id) { return id % 5 == 0; }
+
+  void SetUp() override {
+    StartCluster(24, 4);
+    for (auto& [id, node] : cluster_.nodes) node.record.rack = std::to_string(id % 3);
+    for (VolumeId id = 1; id <= kVolumeCount; ++id) CreateVolume((20 + ((id * 37) % 110)) * kGiB);
+  }
+
+  void RunHours(int hour_count, bool is_peak) {
+    for (int step = 0; step < 12 * hour_count; ++step) {
+      for (auto& [id, volume] : cluster_.volumes) {
+        if (id % 10 != 0) ++volume.report.counters.write_count;
+        if (!IsCold(id) && (is_peak || (id + step) % 12 == 0)) RecordReads(id, 8);
+      }
+      move_count_ += ApplyMovesFor(5min);
+      ExpectValidLayout();
+    }
+  }
+
+  void ExpectValidLayout() const {
+    std::map<DiskId, uint64_t> used_sizes;
+    for (const auto& [id, volume] : cluster_.volumes) {
+      for (const RunPlacement& run : volume.record.runs) {
+        ASSERT_NE(run.disks[0].node % 3, run.disks[1].node % 3);
+        for (const DiskId disk : run.disks) used_sizes[disk] += run.range.length;
+      }
+    }
+    for (const auto& [disk, size] : used_sizes) ASSERT_LE(size, kHomeCapacity);
+  }
+
+  std::set<DiskId> ListHotDisks() const {
+    std::set<DiskId> disks;
+    for (const auto& [id, volume] : cluster_.volumes) {
+      if (!IsCold(id)) disks.merge(ListDisks(id, 0));
+    }
+    return disks;
+  }
+
+  static size_t CountNodes(const std::set<DiskId>& disks) {
+    std::set<NodeId> nodes;
+    for (const DiskId disk : disks) nodes.insert(disk.node);
+    return nodes.size();
+  }
+
+  size_t move_count_ = 0;
+};
+
+// The volumes would fill 38.6 disks, and the hot ones 31.5.
+TEST_F(ProviderTest, NewVolumesFillTheFewestServers) { EXPECT_EQ(CountNodes(ListHotDisks()), 10); }
+
+TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOnePeakAndMovesStop) {
+  RunHours(3, /*is_peak=*/true);
+  move_count_ = 0;
+  RunHours(1, /*is_peak=*/true);
+  EXPECT_EQ(move_count_, 0);
+  RunHours(6, /*is_peak=*/false);
+  EXPECT_LE(ListHotDisks().size(), 33);
+  EXPECT_LE(CountNodes(ListHotDisks()), 9);
+  move_count_ = 0;
+  RunHours(2, /*is_peak=*/false);
+  EXPECT_EQ(move_count_, 0);
+}
+
 // Each of twelve volumes fills one disk of the only server with first homes.
 class HotRunTest : public ConsolidationTest {
  protected:
@@ -82,7 +151,7 @@ TEST_F(HotRunTest, EvenlyReadVolumesStay) {
 TEST_F(HotRunTest, QueuedMovesEndWithTheirVolumesAndWithTheirSecondHomes) {
   RunBursts(/*is_skewed=*/true);
   const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, {});
-  ASSERT_EQ(moves.size(), 1);
+  ASSERT_FALSE(moves.empty());
   cluster_.volumes.erase(moves.front().volume);
   cluster_.nodes.at(2).power_state = NodePowerState::kFailed;
   EXPECT_EQ(ApplyMovesFor(2h), 0);
@@ -99,6 +168,16 @@ TEST_F(HotRunTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
   for (const NodeId id : second_nodes) EXPECT_EQ(plan_.nodes.at(id).reason, "repair or migration");
   RunFor(2min);
   for (const NodeId id : second_nodes) EXPECT_NE(plan_.nodes.at(id).reason, "repair or migration");
+}
+
+TEST_F(HotRunTest, DiskOfASecondHomeKeepsSpinningBetweenMoves) {
+  RunBursts(/*is_skewed=*/true);
+  const HomeMove move = policy_->PlanMoves(cluster_, {}).at(0);
+  const DiskId disk = cluster_.volumes.at(move.volume).record.runs[move.run_index].disks[1];
+  RunFor(1min);
+  GetDisk(disk).state = DiskState::kIdle;
+  RunFor(5min);
+  EXPECT_EQ(plan_.nodes.at(disk.node).disks[disk.index].cause, EnergyCause::kMigration);
 }
 
 TEST_F(HotRunTest, CapEndsTheMigrationBatch) {

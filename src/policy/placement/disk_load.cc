@@ -1,5 +1,7 @@
 #include "policy/placement/disk_load.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 namespace spindown {
@@ -8,8 +10,6 @@ namespace {
 // Spreading a large volume takes hours. Until its daily peak is known, a volume that is read
 // steadily while most are idle is therefore assumed to be this much busier at that peak.
 constexpr double kUnknownPeakFactor = 4;
-// Each further disk of a resident volume spins all night, so its disks are loaded more heavily.
-constexpr double kResidentLoadWeight = 0.5;
 
 void AddVolumeLoad(const VolumeModel& volume, double volume_load, ClusterLoad& cluster) {
   const auto get_disk = [&](DiskId id) -> DiskLoad& { return cluster[id.node][id.index]; };
@@ -32,6 +32,18 @@ void AddVolumeLoad(const VolumeModel& volume, double volume_load, ClusterLoad& c
 
 }  // namespace
 
+double EstimatePeakLoad(const ClusterModel& model, const VolumeModel& volume, bool is_off_peak) {
+  const WeeklySchedule& schedule = volume.history.schedule();
+  const bool is_peak_unknown =
+      is_off_peak && schedule.is_continuous() && !volume.history.usage().is_peak_known();
+  const double peak_rate =
+      std::max(volume.history.peak_home_read_rate(),
+               is_peak_unknown ? kUnknownPeakFactor * volume.history.hourly_home_read_rate() : 0);
+  const bool is_weighted = volume.is_resident() && model.kind == PolicyKind::kAdaptive;
+  return (is_weighted ? kParameters.migration.resident_load_weight : 1) * peak_rate /
+         model.disk_costs.min_read_rate;
+}
+
 ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
   ClusterLoad cluster(model.nodes.size());
   for (const NodeModel& node : model.nodes) {
@@ -41,17 +53,21 @@ ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space) {
   }
   const bool is_off_peak = model.IsMostlyIdle();
   for (const auto& [id, volume] : model.volumes) {
-    const WeeklySchedule& schedule = volume.history.schedule();
-    const bool is_peak_unknown =
-        is_off_peak && schedule.is_continuous() && !schedule.is_day_known();
-    const double peak_rate =
-        std::max(volume.history.peak_home_read_rate(),
-                 is_peak_unknown ? kUnknownPeakFactor * volume.history.hourly_home_read_rate() : 0);
-    const double weight =
-        volume.is_resident() && model.kind == PolicyKind::kAdaptive ? kResidentLoadWeight : 1;
-    AddVolumeLoad(volume, weight * peak_rate / model.disk_costs.min_read_rate, cluster);
+    AddVolumeLoad(volume, EstimatePeakLoad(model, volume, is_off_peak), cluster);
   }
   return cluster;
+}
+
+bool CanMoveHomes(const NodeModel& node) {
+  return node.is_running() && !node.is_avoided && !node.is_evacuating;
+}
+
+bool IsMoving(const VolumeObservation& volume, uint32_t run_index) {
+  if (run_index >= volume.state.runs.size()) return false;
+  return std::ranges::any_of(volume.state.runs[run_index].homes, [&](const HomeRecord& home) {
+    return !home.is_readable ||
+           !absl::c_linear_search(volume.record.runs[run_index].disks, home.disk);
+  });
 }
 
 bool CanCopy(const ClusterModel& model, const SpaceMap& space, DiskId disk) {

@@ -39,8 +39,14 @@ struct DiskLoad {
 // Indexed by node ID and disk index.
 using ClusterLoad = std::vector<std::vector<DiskLoad>>;
 
+// The peak five-minute read rate of the volume, as a share of what a disk sustains.
+double EstimatePeakLoad(const ClusterModel& model, const VolumeModel& volume, bool is_off_peak);
+
 ClusterLoad BuildClusterLoad(const ClusterModel& model, const SpaceMap& space);
 
+bool CanMoveHomes(const NodeModel& node);
+// True until the source's home has been dropped, which frees its space.
+bool IsMoving(const VolumeObservation& volume, uint32_t run_index);
 // True if `disk` accepts homes, is on a running node, and has no log in use.
 bool CanCopy(const ClusterModel& model, const SpaceMap& space, DiskId disk);
 // False if a move from `source` to `target` would join a node or a rack of `other_homes`.

@@ -8,57 +8,54 @@ namespace {
 
 // Keeps the hazard of a volume that is always busy finite.
 constexpr double kMaxBusyShare = 0.99;
+constexpr double kSecondsPerDay = 24 * 60 * 60;
 
-void AddActivity(const Activity& added, double factor, Activity& total) {
-  for (const size_t period : {kOffPeak, kPeak}) {
-    total.hazards[period] += factor * added.hazards[period];
-  }
-  total.wakes_per_second += factor * added.wakes_per_second;
+double ComputeHazard(double busy_share) {
+  return -std::log1p(-std::clamp(busy_share, 0.0, kMaxBusyShare));
+}
+
+bool IsIdleAtPeak(const Activity& activity) {
+  return activity.hazards[kPeak] < kParameters.tiers.max_cold_peak_share;
+}
+
+// False if `stall_rate` would make the volume miss the latency target for its own reads.
+bool CanAffordSleep(const ClusterModel& model, const VolumeModel& volume, double stall_rate) {
+  const VolumeAllowance& allowance = volume.history.allowance();
+  return !model.config.policy.targets_each_volume || allowance.IsRarelyRead() ||
+         (stall_rate * allowance.observed_seconds) + allowance.queued_read_count <=
+             model.stall_budget.slow_share() * allowance.read_count;
 }
 
 }  // namespace
 
-Activity EstimateActivity(const ClusterModel& model, const VolumeModel& volume,
-                          const StallRisk& risk) {
+void Activity::Add(const Activity& volume, double read_share) {
+  for (const size_t period : {kOffPeak, kPeak}) hazards[period] += volume.hazards[period];
+  wakes_per_second +=
+      volume.wakes_per_second * std::min(1.0, kParameters.tiers.reads_per_wake * read_share);
+}
+
+bool IsDetached(const ClusterModel& model, const VolumeModel& volume) {
+  return !volume.history.has_been_read() && volume.write_count == 0 &&
+         volume.age >= kParameters.tiers.min_detached_time &&
+         model.placement_prices.requested_volume_share >= kParameters.tiers.min_requested_share;
+}
+
+Activity EstimateActivity(const ClusterModel& model, const VolumeModel& volume) {
   const UsageHistory& usage = volume.history.usage();
-  const double peak_share = usage.GetBusyShare(kPeak);
-  // A volume that is idle at the peak is no more likely to be used at other times.
-  const double prior_share = std::min(model.placement_prices.typical_off_peak_share,
-                                      std::max(peak_share, usage.GetBusyShare(kOffPeak)));
-  const auto get_hazard = [&](double busy_share) {
-    return -std::log1p(-std::min(volume.is_resident() ? 1 : busy_share, kMaxBusyShare));
-  };
-  return {{get_hazard(usage.ForecastOffPeakShare(prior_share)), get_hazard(peak_share)},
-          risk.bursts.wakes_per_second + risk.unscheduled_starts.wakes_per_second};
-}
-
-void Occupancy::AddRun(const RunCost& run) {
-  uint64_t& size = volume_sizes_[run.volume];
-  if (size == 0) AddActivity(run.activity, 1, activity_);
-  size += run.size;
-  stall_rate_ += run.stall_rate;
-  load_ += run.load;
-}
-
-void Occupancy::RemoveRun(const RunCost& run) {
-  const auto entry = volume_sizes_.find(run.volume);
-  entry->second -= run.size;
-  if (entry->second == 0) {
-    volume_sizes_.erase(entry);
-    AddActivity(run.activity, -1, activity_);
+  const WakeStatistics& bursts = volume.history.bursts();
+  Activity activity;
+  if (volume.is_resident()) {
+    activity.hazards = {ComputeHazard(1), ComputeHazard(1)};
+  } else if (IsDetached(model, volume)) {
+    return {};
+  } else {
+    activity.hazards = {ComputeHazard(usage.ForecastOffPeakShare()),
+                        ComputeHazard(usage.is_peak_known() ? usage.GetBusyShare(kPeak) : 1)};
   }
-  stall_rate_ -= run.stall_rate;
-  load_ -= run.load;
-}
-
-uint64_t Occupancy::GetVolumeSize(VolumeId volume) const {
-  const auto entry = volume_sizes_.find(volume);
-  return entry == volume_sizes_.end() ? 0 : entry->second;
-}
-
-Activity Occupancy::GetActivityWith(const RunCost& run) const {
-  Activity activity = activity_;
-  if (!volume_sizes_.contains(run.volume)) AddActivity(run.activity, 1, activity);
+  // A volume in use has bursts even if none has been observed. Otherwise one may never recur.
+  const double prior_count = kParameters.tiers.prior_wake_count * (IsIdleAtPeak(activity) ? -1 : 1);
+  activity.wakes_per_second = std::max(0.0, bursts.wake_count + prior_count) /
+                              (bursts.idle_seconds + ToSeconds(kParameters.tiers.prior_idle_time));
   return activity;
 }
 
@@ -69,19 +66,47 @@ LayoutCost::LayoutCost(const ClusterModel& model) : model_(model) {
   for (const size_t period : {kOffPeak, kPeak}) {
     period_shares_[period] =
         (prices.elapsed_seconds[period] + prior_seconds) / (total_seconds + (2 * prior_seconds));
-    const double sampled_seconds = std::max(1.0, prices.sampled_seconds[period]);
-    stall_prices_[period] = prices.stall_price_total[period] / sampled_seconds;
-    reserve_shortages_[period] = prices.reserve_shortage_seconds[period] / sampled_seconds;
+    stall_prices_[period] =
+        prices.stall_price_total[period] / std::max(1.0, prices.sampled_seconds[period]);
   }
+}
+
+Tier LayoutCost::SelectTier(const VolumeModel& volume, const Activity& activity, double stall_rate,
+                            double read_density, std::optional<Tier> previous_tier) const {
+  const PolicyParameters::Tiers& parameters = kParameters.tiers;
+  if (volume.is_resident()) return Tier::kHot;
+  if (!volume.history.usage().is_peak_known()) {
+    return IsDetached(model_, volume) ? Tier::kCold : Tier::kHot;
+  }
+  if (!CanAffordSleep(model_, volume, stall_rate * period_shares_[kOffPeak])) return Tier::kHot;
+  if (std::max(read_density, 1 / read_density) < parameters.min_read_skew) read_density = 1;
+  // Both are for a disk that is full of such runs.
+  const double volumes_per_disk =
+      model_.disk_costs.mean_capacity / static_cast<double>(volume.size);
+  const double wake_heat = std::max(1.0, volumes_per_disk) *
+                           ((kSecondsPerDay * activity.wakes_per_second * read_density /
+                             std::max<double>(1, model_.config.policy.max_disk_cycles_per_day)) +
+                            (parameters.busy_weight * activity.hazards[kOffPeak]));
+  const double stall_heat = parameters.stall_weight * volumes_per_disk * stall_rate * read_density *
+                            stall_prices_[kOffPeak];
+  const auto is_within = [&](Tier tier, double max_heat) {
+    if (previous_tier) max_heat *= std::pow(parameters.hysteresis, *previous_tier >= tier ? 1 : -1);
+    return std::max(wake_heat, stall_heat) < max_heat;
+  };
+  if (IsIdleAtPeak(activity) && is_within(Tier::kCold, parameters.max_cold_heat)) {
+    return Tier::kCold;
+  }
+  return is_within(Tier::kWarm, parameters.max_warm_heat) ? Tier::kWarm : Tier::kHot;
 }
 
 double LayoutCost::EstimateDiskWatts(const DiskModel& disk, const Activity& activity,
                                      double stall_rate) const {
   const double max_cycle_rate = kParameters.migration.wake_cycle_share *
-                                model_.config.policy.max_disk_cycles_per_day / ToSeconds(24h);
+                                model_.config.policy.max_disk_cycles_per_day / kSecondsPerDay;
   // The share of its idle time for which the start/stop budget and the wakes let it sleep.
   const double cycle_share =
-      max_cycle_rate / std::max(max_cycle_rate, activity.wakes_per_second) /
+      (activity.wakes_per_second > max_cycle_rate ? max_cycle_rate / activity.wakes_per_second
+                                                  : 1) /
       (1 + (activity.wakes_per_second * ToSeconds(kParameters.migration.wake_cost_time)));
   double spinning_share = 1;
   for (const size_t period : {kOffPeak, kPeak}) {
@@ -92,19 +117,31 @@ double LayoutCost::EstimateDiskWatts(const DiskModel& disk, const Activity& acti
   return spinning_share * (disk.power.idle_watts - disk.power.standby_watts);
 }
 
-double LayoutCost::EstimateNodeWatts(const NodeModel& node, const Activity& activity) const {
+double LayoutCost::EstimateServerWatts(const std::map<NodeId, Activity>& activities) const {
   const PolicyConfig& policy = model_.config.policy;
-  if (model_.IsCore(node) || !node.can_power_off || !policy.can_power_off_servers) return 0;
-  const double replacement_count = 100.0 / (100 - policy.shed_reserve_percent);
-  double node_count = 0;
-  for (const size_t period : {kOffPeak, kPeak}) {
-    const double busy_share = -std::expm1(-activity.hazards[period]);
-    node_count +=
-        period_shares_[period] *
-        std::lerp(1, kParameters.migration.reserve_price_factor * busy_share * replacement_count,
-                  reserve_shortages_[period]);
+  if (!policy.can_power_off_servers) return 0;
+  double permanent_watts = 0;
+  PeriodValues busy_watts{};
+  for (const auto& [id, activity] : activities) {
+    const NodeModel& node = model_.nodes[id];
+    if (!node.can_power_off) continue;
+    permanent_watts += node.SumStandbyWatts();
+    const double burst_hazard =
+        activity.wakes_per_second * ToSeconds(kParameters.reserve.recent_read_time);
+    for (const size_t period : {kOffPeak, kPeak}) {
+      busy_watts[period] +=
+          node.SumStandbyWatts() *
+          (model_.IsCore(node) ? 1 : -std::expm1(-activity.hazards[period] - burst_hazard));
+    }
   }
-  return node_count * node.SumStandbyWatts();
+  const double powered_per_busy_server =
+      kParameters.migration.reserve_margin * 100 / (100 - policy.shed_reserve_percent);
+  double watts = 0;
+  for (const size_t period : {kOffPeak, kPeak}) {
+    watts += period_shares_[period] *
+             std::max(permanent_watts, powered_per_busy_server * busy_watts[period]);
+  }
+  return watts;
 }
 
 }  // namespace spindown

@@ -1,70 +1,58 @@
 #pragma once
 
-// Estimates the watts that a layout of first homes costs. See docs/placement.md.
+// The cost function of placement: the watts of a layout of first homes, and the tiers that
+// minimize them. See docs/placement.md.
 
-#include <boost/container/flat_map.hpp>
+#include <map>
+#include <optional>
 
 #include "policy/cluster_model.h"
 
 namespace spindown {
 
-// What a volume brings to each disk and server that has any of its first homes. It is additive.
+// When a disk that is full of such runs has to spin.
+enum class Tier : uint8_t {
+  kHot,   // Always.
+  kWarm,  // At the cluster's peak.
+  kCold,  // Only for rare bursts, so that its server is part of the shed reserve.
+};
+
+using DiskTiers = DiskTable<std::optional<Tier>>;
+
+// What a volume brings to each disk and server that has any of its first homes.
 struct Activity {
   PeriodValues hazards{};  // -ln of the share of each period in which it is idle.
   double wakes_per_second = 0;
+
+  // Adds a volume of which the disk or server has `read_share`.
+  void Add(const Activity& volume, double read_share);
 };
 
-Activity EstimateActivity(const ClusterModel& model, const VolumeModel& volume,
-                          const StallRisk& risk);
+// True if the volume has had no request for hours, while nearly all others have. A guest that is
+// attached writes at least its journal.
+bool IsDetached(const ClusterModel& model, const VolumeModel& volume);
 
-struct RunCost {
-  VolumeId volume = 0;
-  uint64_t size = 0;
-  Activity activity;  // Of its volume.
-  double stall_rate = 0;
-  double load = 0;  // As a share of the read rate that a disk sustains.
-};
-
-// The totals of the runs on one disk or server.
-class Occupancy {
- public:
-  void AddRun(const RunCost& run);
-  void RemoveRun(const RunCost& run);
-
-  uint64_t GetVolumeSize(VolumeId volume) const;
-  // Returns the activity once the volume of `run` is present.
-  Activity GetActivityWith(const RunCost& run) const;
-  bool is_empty() const { return volume_sizes_.empty(); }
-  const Activity& activity() const { return activity_; }
-  double stall_rate() const { return stall_rate_; }
-  double load() const { return load_; }
-
- private:
-  boost::container::flat_map<VolumeId, uint64_t> volume_sizes_;
-  Activity activity_;
-  double stall_rate_ = 0;
-  double load_ = 0;
-};
+Activity EstimateActivity(const ClusterModel& model, const VolumeModel& volume);
 
 // Both estimates are concave, so they fall as activity is concentrated.
 class LayoutCost {
  public:
   explicit LayoutCost(const ClusterModel& model);
 
-  bool IsReserveEverShort() const {
-    return std::ranges::max(reserve_shortages_) > kParameters.migration.min_reserve_shortage;
-  }
+  // `read_density` is the run's share of the volume's reads over its share of the bytes. See
+  // EstimateStallRate for `stall_rate`.
+  Tier SelectTier(const VolumeModel& volume, const Activity& activity, double stall_rate,
+                  double read_density, std::optional<Tier> previous_tier) const;
   // Above standby.
   double EstimateDiskWatts(const DiskModel& disk, const Activity& activity,
                            double stall_rate) const;
-  // Of keeping `node` powered, and of the server that replaces it in the shed reserve.
-  double EstimateNodeWatts(const NodeModel& node, const Activity& activity) const;
+  // The standby watts of the servers with first homes, and of those that complete the shed reserve.
+  double EstimateServerWatts(const std::map<NodeId, Activity>& activities) const;
 
  private:
   const ClusterModel& model_;
   PeriodValues period_shares_{};
   PeriodValues stall_prices_{};
-  PeriodValues reserve_shortages_{};
 };
 
 }  // namespace spindown

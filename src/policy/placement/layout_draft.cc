@@ -1,103 +1,115 @@
 #include "policy/placement/layout_draft.h"
 
 #include <algorithm>
+#include <map>
 
+#include "policy/placement/disk_load.h"
 #include "policy/placement/usage_learner.h"
 
 namespace spindown {
 namespace {
 
-// The peaks of volumes that are rarely busy do not coincide. An unknown peak is that for which
-// placement bounds the volumes on a disk.
-double EstimateSharedLoad(const RunLoad& run) {
-  const ReadHistory& history = run.volume->history;
-  const double busy_share =
-      std::max(history.usage().GetBusyShare(kOffPeak), history.usage().GetBusyShare(kPeak));
-  const double load =
-      run.load * std::min(1.0, busy_share / kParameters.migration.coinciding_busy_share);
-  if (history.schedule().is_day_known()) return load;
-  return std::max(load, run.read_share * kParameters.migration.unknown_volume_load);
+using DiskIndexes = DiskTable<std::optional<uint32_t>>;
+
+// The peaks of volumes that are rarely busy do not coincide.
+double EstimateSharedLoad(const ClusterModel& model, const VolumeModel& volume) {
+  const UsageHistory& usage = volume.history.usage();
+  const double busy_share = std::max(usage.GetBusyShare(kOffPeak), usage.GetBusyShare(kPeak));
+  const double load = EstimatePeakLoad(model, volume, /*is_off_peak=*/true) *
+                      std::min(1.0, busy_share / kParameters.migration.coinciding_busy_share);
+  if (usage.is_peak_known() || IsDetached(model, volume)) return load;
+  return std::max(load, kParameters.migration.unknown_volume_load);
 }
 
-void SetDetached(LayoutDraft::Run& run, bool is_detached) {
-  if (std::exchange(run.is_detached, is_detached) == is_detached) return;
-  for (Occupancy* occupancy : {&run.disk->occupancy, &run.disk->node->occupancy}) {
-    is_detached ? occupancy->RemoveRun(run) : occupancy->AddRun(run);
+void AddRuns(const ClusterModel& model, const LayoutCost& cost, const VolumeModel& volume,
+             const DiskIndexes& disk_indexes, const DiskTiers& tiers, LayoutDraft& draft) {
+  const std::vector<RunPlacement>& runs = volume.observation->record.runs;
+  const double load = EstimateSharedLoad(model, volume);
+  for (uint32_t index = 0; index < runs.size(); ++index) {
+    const RunPlacement& run = runs[index];
+    const std::optional<uint32_t> disk_index = disk_indexes[run.disks.front()];
+    if (!disk_index) continue;
+    const double read_share = volume.layout.run_read_shares[index];
+    const double read_density = run.is_internal() ? 1
+                                                  : read_share * static_cast<double>(volume.size) /
+                                                        static_cast<double>(run.range.length);
+    draft.disks[*disk_index].capacity += run.range.length;
+    draft.runs.push_back({.volume_index = static_cast<uint32_t>(draft.volumes.size() - 1),
+                          .index = index,
+                          .disk_index = *disk_index,
+                          .tier = cost.SelectTier(volume, draft.volumes.back().activity,
+                                                  draft.volumes.back().stall_rate, read_density,
+                                                  tiers[run.disks.front()]),
+                          .size = run.range.length,
+                          .read_share = read_share,
+                          .load = load * read_share,
+                          .other_homes = std::span(run.disks).subspan(1)});
   }
-  run.disk->heat += (is_detached ? -1 : 1) * run.watts_per_byte * static_cast<double>(run.size);
-}
-
-void MoveSpace(LayoutDraft::Run& run, LayoutDraft::Disk& target) {
-  run.disk->free_size += run.size;
-  target.free_size -= run.size;
-  run.disk = &target;
 }
 
 }  // namespace
 
-LayoutDraft::Node& LayoutDraft::GetNode(NodeId id) {
-  const auto [entry, is_new] = nodes_.try_emplace(id);
-  Node& node = entry->second;
-  if (!is_new) return node;
-  node.model = &model_.nodes[id];
-  node.disks.resize(load_[id].size());
-  for (const DiskLoad& loaded : load_[id]) {
-    Disk& disk = node.disks[loaded.id.index];
-    disk = {&model_.GetDisk(loaded.id), &node, loaded.can_start_move,
-            space_.GetFreeSize(loaded.id)};
-    for (const RunLoad& source : loaded.runs) {
-      const StallRisk risk = risks_.EstimateRisk(*source.volume);
-      Run& run = runs_.emplace_back(Run{
-          {source.volume->id, source.size(), EstimateActivity(model_, *source.volume, risk),
-           EstimateStallRate(*source.volume, risk) * source.read_share, EstimateSharedLoad(source)},
-          source.index,
-          source.other_homes()});
-      run.watts_per_byte =
-          (cost_.EstimateDiskWatts(*disk.model, run.activity, 0) /
-           std::min(static_cast<double>(source.record().size), model_.disk_costs.mean_capacity)) +
-          (cost_.EstimateDiskWatts(*disk.model, {}, run.stall_rate) /
-           static_cast<double>(run.size));
-      run.disk = &disk;
-      run.is_detached = true;
-      SetDetached(run, false);
-      disk.initial_runs.push_back(&run);
+LayoutDraft BuildLayoutDraft(const ClusterModel& model, const SpaceMap& space,
+                             std::span<const NodeId> nodes, const DiskTiers& tiers) {
+  LayoutDraft draft{.headroom = space.max_run_size()};
+  DiskIndexes disk_indexes;
+  for (const NodeId node : nodes) {
+    for (const DiskModel& disk : model.nodes[node].disks) {
+      if (!space.AcceptsHomes(disk.id)) continue;
+      disk_indexes[disk.id] = draft.disks.size();
+      draft.disks.push_back({disk.id, space.GetFreeSize(disk.id), tiers[disk.id]});
     }
   }
-  return node;
-}
-
-void LayoutDraft::DetachRun(Run& run) {
-  steps_.push_back({&run, run.disk, nullptr, run.is_detached, added_watts_});
-  added_watts_ -= EstimateWatts(*run.disk);
-  SetDetached(run, true);
-  added_watts_ += EstimateWatts(*run.disk);
-}
-
-void LayoutDraft::MoveRun(Run& run, Disk& target) {
-  if (!run.is_detached) DetachRun(run);
-  steps_.push_back({&run, run.disk, &target, true, added_watts_});
-  MoveSpace(run, target);
-  added_watts_ -= EstimateWatts(target);
-  SetDetached(run, false);
-  added_watts_ += EstimateWatts(target);
-}
-
-void LayoutDraft::RollBack(size_t step_count) {
-  for (; steps_.size() > step_count; steps_.pop_back()) {
-    const Step& step = steps_.back();
-    SetDetached(*step.run, step.was_detached);
-    if (step.target != nullptr) MoveSpace(*step.run, *step.source);
-    added_watts_ = step.previous_watts;
+  const StallRiskEstimator risks(model);
+  const LayoutCost cost(model);
+  for (const auto& [id, volume] : model.volumes) {
+    bool has_runs = false;
+    for (const auto& [disk, footprint] : volume.layout.footprints) {
+      const std::optional<uint32_t> index = std::as_const(disk_indexes)[disk];
+      if (!index) continue;
+      draft.disks[*index].capacity += footprint.departing_bytes;
+      has_runs = has_runs || footprint.first_gear_bytes > 0;
+    }
+    if (!has_runs || volume.volume_class() == VolumeClass::kArchive) continue;
+    draft.volumes.push_back(
+        {.id = id,
+         .activity = EstimateActivity(model, volume),
+         .stall_rate =
+             IsDetached(model, volume) ? 0 : EstimateStallRate(volume, risks.EstimateRisk(volume)),
+         .is_small = space.IsSmallVolume(volume.size)});
+    AddRuns(model, cost, volume, disk_indexes, tiers, draft);
   }
+  return draft;
 }
 
-double LayoutDraft::EstimateWatts(const Disk& disk) const {
-  const Node& node = *disk.node;
-  return cost_.EstimateDiskWatts(*disk.model, disk.occupancy.activity(),
-                                 disk.occupancy.stall_rate()) +
-         (node.occupancy.is_empty()
-              ? 0
-              : cost_.EstimateNodeWatts(*node.model, node.occupancy.activity()));
+double EstimateLayoutWatts(const ClusterModel& model, const LayoutDraft& draft,
+                           std::span<const uint32_t> disk_indexes) {
+  std::vector<Activity> disk_activities(draft.disks.size());
+  std::vector<double> stall_rates(draft.disks.size());
+  std::map<NodeId, Activity> node_activities;
+  for (size_t run_index = 0; run_index < draft.runs.size();) {
+    const uint32_t volume_index = draft.runs[run_index].volume_index;
+    const LayoutDraft::Volume& volume = draft.volumes[volume_index];
+    boost::container::flat_map<uint32_t, double> disk_shares;
+    for (; run_index < draft.runs.size() && draft.runs[run_index].volume_index == volume_index;
+         ++run_index) {
+      disk_shares[disk_indexes[run_index]] += draft.runs[run_index].read_share;
+    }
+    boost::container::flat_map<NodeId, double> node_shares;
+    for (const auto [disk_index, share] : disk_shares) {
+      disk_activities[disk_index].Add(volume.activity, share);
+      stall_rates[disk_index] += volume.stall_rate * share;
+      node_shares[draft.disks[disk_index].id.node] += share;
+    }
+    for (const auto [node, share] : node_shares) node_activities[node].Add(volume.activity, share);
+  }
+  const LayoutCost cost(model);
+  double watts = cost.EstimateServerWatts(node_activities);
+  for (size_t index = 0; index < draft.disks.size(); ++index) {
+    watts += cost.EstimateDiskWatts(model.GetDisk(draft.disks[index].id), disk_activities[index],
+                                    stall_rates[index]);
+  }
+  return watts;
 }
 
 }  // namespace spindown

@@ -13,13 +13,13 @@ constexpr double kModerateLoadFraction = 0.85;
 // Spreading must leave a target at most this share of the load that the source keeps.
 constexpr double kMaxTargetShare = 0.8;
 
-// Of the targets that stay at a moderate load, a resident run prefers the core, and there a disk
-// that spins all night anyway. Next comes the same server, which keeps it mirrored to one partner,
-// and then a disk that already holds the volume.
-DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source, const RunLoad& run,
-                              ClusterLoad& cluster) {
+// Prefers the tier of the source. Of the targets that stay at a moderate load, a resident run
+// prefers the core, and there a disk that spins all night anyway. Next comes the same server, which
+// keeps it mirrored to one partner, and then a disk that already holds the volume.
+DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskTiers& tiers,
+                              const DiskLoad& source, const RunLoad& run, ClusterLoad& cluster) {
   DiskLoad* target = nullptr;
-  std::tuple<double, bool, bool, bool, bool, bool, double> best_rank;
+  std::tuple<bool, double, bool, bool, bool, bool, bool, double> best_rank;
   for (DiskLoad& disk : cluster | std::views::join) {
     const double load = disk.load + run.load;
     const bool is_remote = disk.id.node != source.id.node;
@@ -27,7 +27,7 @@ DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskLoad& source,
         (is_remote && !model.HasLastHomes(model.nodes[disk.id.node]))) {
       continue;
     }
-    const std::tuple rank(std::max(load, kModerateLoadFraction),
+    const std::tuple rank(tiers[disk.id] != tiers[source.id], std::max(load, kModerateLoadFraction),
                           run.volume->is_resident() && !model.IsCore(model.nodes[disk.id.node]),
                           run.volume->is_resident() && disk.resident_size == 0, is_remote,
                           std::ranges::count(disk.runs, run.volume, &RunLoad::volume) == 0,
@@ -61,12 +61,12 @@ std::optional<HomeMove> FindNextMove(const ClusterModel& model, const SpaceMap& 
 
 }  // namespace
 
-void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, ClusterLoad& cluster,
-                        std::vector<HomeMove>& moves) {
+bool PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, const DiskTiers& tiers,
+                        ClusterLoad& cluster, std::vector<HomeMove>& moves) {
   for (DiskLoad& source : cluster | std::views::join) {
     if (!source.can_start_move || source.load <= kOverloadFraction) continue;
     const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
-    DiskLoad* const target = FindSpreadingTarget(model, source, busiest, cluster);
+    DiskLoad* const target = FindSpreadingTarget(model, tiers, source, busiest, cluster);
     if (target == nullptr ||
         !KeepsSeparation(model, busiest.other_homes(), source.id, target->id)) {
       continue;
@@ -77,6 +77,9 @@ void PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, Cluste
       target->AddMove();
     }
   }
+  return std::ranges::any_of(cluster | std::views::join, [](const DiskLoad& disk) {
+    return disk.has_move && disk.load > kOverloadFraction;
+  });
 }
 
 }  // namespace spindown

@@ -6,8 +6,9 @@ namespace spindown {
 
 bool CanJoinMigrationBatch(const ClusterModel& model, DiskId home) {
   const NodeModel& node = model.nodes[home.node];
+  // The budget accrues a boot again while the batch lasts.
   return model.GetDisk(home).is_usable && !node.is_evacuating &&
-         (node.is_starting_or_running() || node.GetBootCredit() >= 1);
+         (node.is_starting_or_running() || node.GetBootCredit() >= 0);
 }
 
 double EstimateBatchJoules(const ClusterModel& model, NodeId node) {
@@ -25,14 +26,23 @@ bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes) {
   const auto can_join = [&](DiskId home) { return CanJoinMigrationBatch(model, home); };
   if (!std::ranges::all_of(homes, can_join)) return false;
   for (const DiskId home : homes) {
+    model.decisions.migration.disk_move_times[home] = model.time;
     if (model.IsPermanent(model.nodes[home.node])) continue;
     model.decisions.migration.last_move_times[home.node] = model.time;
   }
   return true;
 }
 
+bool IsHeldForMoves(const ClusterModel& model, DiskId disk) {
+  const MigrationBatch& batch = model.decisions.migration;
+  return !model.cap &&
+         (model.IsWithin(batch.disk_move_times[disk], kParameters.migration.disk_hold_time) ||
+          (batch.last_move_times[disk.node] && model.GetDisk(disk).is_spinning_or_starting()));
+}
+
 MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
-  MigrationBatch result = {.last_move_times = model.decisions.migration.last_move_times};
+  MigrationBatch result = model.decisions.migration;
+  result.demands = {};
   auto& times = result.last_move_times;
   if (std::ranges::none_of(times, [](const auto& time) { return time.has_value(); })) return result;
   for (const VolumeModel* volume : model.updated_volumes) {

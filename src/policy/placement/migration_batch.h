@@ -9,12 +9,15 @@
 
 namespace spindown {
 
-// False if the server of `home` cannot boot, or its disks cannot afford that.
+// False if the server of `home` cannot boot, or its disks have overdrawn their start/stop budget.
 bool CanJoinMigrationBatch(const ClusterModel& model, DiskId home);
 // The disk energy of powering `node` for one short batch.
 double EstimateBatchJoules(const ClusterModel& model, NodeId node);
 // Adds the servers of all `homes`, or returns false and adds none.
 bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes);
+
+// True if the disk keeps spinning for the next move, which would otherwise cost a start/stop cycle.
+bool IsHeldForMoves(const ClusterModel& model, DiskId disk);
 
 // Keeps the servers of the batch powered, and removes those whose moves have ended.
 MigrationBatch PlanMigrationBatch(const ClusterModel& model);

@@ -7,15 +7,13 @@ namespace spindown {
 // What activity has recently cost in each period. The totals are integrals over decayed time.
 struct PlacementPrices {
   Duration age{};
-  double typical_off_peak_share = 0;  // The median busy share of the volumes.
+  double requested_volume_share = 0;  // Of the volumes, those that have had a request.
   Duration unsampled_time{};
   Duration unsampled_run_time{};
   PeriodValues elapsed_seconds{};  // Decays with all time, and the others within their period.
   PeriodValues sampled_seconds{};
   // Of 1 over the stall rate from which the stall budget kept an idle disk spinning.
   PeriodValues stall_price_total{};
-  // In which the servers of idle volumes were too few for the shed reserve.
-  PeriodValues reserve_shortage_seconds{};
 };
 
 }  // namespace spindown

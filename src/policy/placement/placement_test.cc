@@ -187,6 +187,30 @@ TEST_F(PlacementTest, BusyVolumeIsNotSpreadWhileACapKeepsServersOff) {
   EXPECT_EQ(ApplyMoves(), 0);
 }
 
+TEST_F(PlacementTest, UnwrittenRunsAheadOfImportsAreStripedOverSeparateDisks) {
+  StartCluster(4, 24);
+  const std::vector<VolumeId> imports = {CreateVolume(400 * kGiB), CreateVolume(400 * kGiB)};
+  const VolumeId idle = CreateVolume(400 * kGiB);
+  const DiskId current_disk = GetHome(imports[0], 0);
+  for (int step = 0; step < 60; ++step) {
+    for (const VolumeId id : imports) {
+      VolumeReport& report = cluster_.volumes.at(id).report;
+      report.allocated_size = report.counters.written_bytes += 500 * kMiB;
+    }
+    RunFor(kStep);
+  }
+  EXPECT_GT(ApplyMoves(), 0);
+  EXPECT_EQ(ApplyMoves(), 0);
+  std::set<DiskId> disks;
+  for (const VolumeId id : imports) {
+    const std::vector<RunPlacement>& runs = cluster_.volumes.at(id).record.runs;
+    for (size_t index = 1; index <= 8; ++index) disks.insert(runs[index].disks[0]);
+  }
+  EXPECT_GE(disks.size(), 15);
+  EXPECT_EQ(cluster_.volumes.at(imports[0]).record.runs[1].disks[0], current_disk);
+  EXPECT_LE(ListDisks(idle, 0).size(), 2);
+}
+
 TEST_F(PlacementTest, IsolatedReadBurstStartsNoMove) {
   StartCluster(4, 6);
   read_rates_[CreateVolume(500 * kGiB)] = 1;

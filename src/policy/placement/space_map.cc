@@ -28,20 +28,11 @@ uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& 
 
 }  // namespace
 
-SpaceMap::SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
-                   std::span<const DiskId> lost_disks)
-    : model_(model) {
-  UpdateNodes(cluster, lost_disks);
-  volumes_.reserve(model.volumes.size());
-  for (const auto& [id, volume] : model.volumes) {
-    SetVolume(volume.observation->record, volume.layout);
-  }
-}
-
 void SpaceMap::UpdateNodes(const ClusterObservation& cluster, std::span<const DiskId> lost_disks) {
   max_run_size_ = ComputeMaxRunSize(model_, cluster);
   nodes_.resize(model_.nodes.size());
   racks_.clear();
+  first_gear_node_count_ = 0;
   std::map<FailureDomain, size_t> rack_indexes;
   for (const auto& [id, observed] : cluster.nodes) {
     NodeSpace& node = nodes_[id];
@@ -154,7 +145,8 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
               model_.kind == PolicyKind::kAlwaysOn ? node.usage.size : 0, LocalityRank(),
               GetRackRank(node, request), id);
     if (best && rank > *best) return;
-    const Fit fit = std::get<Fit>(rank) = GetBestFit(id, query, id == partner);
+    const Fit fit = GetBestFit(id, query, id == partner);
+    std::get<Fit>(rank) = GetRankedFit(fit);
     if (fit == Fit::kFull || (best && rank > *best)) return;
     std::get<LocalityRank>(rank) = GetLocalityRank(id, query, fit);
     if (!best || rank < *best) best = rank;
@@ -172,7 +164,8 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
     for (NodeId id = 0; id < nodes_.size(); ++id) rank_node(id);
   }
   if (!best) return std::nullopt;
-  return SelectDisk(std::get<NodeId>(*best), query, std::get<Fit>(*best));
+  const NodeId node = std::get<NodeId>(*best);
+  return SelectDisk(node, query, GetBestFit(node, query, node == partner));
 }
 
 void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
@@ -227,16 +220,31 @@ void SpaceMap::CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign) {
 
 void SpaceMap::CountNodeInRack(const NodeSpace& node, int sign) {
   RackSpace& rack = racks_[node.rack_index];
+  if (node.usage.first_gear_size > node.usage.first_gear_archive_size) {
+    first_gear_node_count_ += sign;
+  }
   if (node.usage.size == 0) rack.empty_node_size += sign * node.capacity;
   rack.first_gear_size += sign * (node.usage.first_gear_size - node.usage.first_gear_archive_size);
   rack.first_gear_archive_size += sign * node.usage.first_gear_archive_size;
 }
 
-bool SpaceMap::IsSmall(const HomeRequest& request) const {
-  return model_.kind == PolicyKind::kAdaptive && request.is_first_gear && !request.is_archive &&
-         request.volume_size <= kParameters.placement.max_small_volume_size &&
-         static_cast<double>(request.volume_size) <
+bool SpaceMap::IsSmallVolume(uint64_t size) const {
+  return model_.kind == PolicyKind::kAdaptive &&
+         size <= kParameters.placement.max_small_volume_size &&
+         static_cast<double>(size) <
              kParameters.placement.small_volume_disk_share * model_.disk_costs.mean_capacity;
+}
+
+bool SpaceMap::IsSmall(const HomeRequest& request) const {
+  return request.is_first_gear && !request.is_archive && IsSmallVolume(request.volume_size);
+}
+
+// The servers of the core are powered anyway. Each further one with first homes stays powered and
+// enlarges the shed reserve, so crowded disks come first.
+SpaceMap::Fit SpaceMap::GetRankedFit(Fit fit) const {
+  const bool is_packing = model_.kind == PolicyKind::kAdaptive &&
+                          first_gear_node_count_ >= kParameters.core.min_core_count;
+  return is_packing && fit == Fit::kCrowded ? Fit::kGood : fit;
 }
 
 size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
@@ -251,7 +259,11 @@ SpaceMap::Fit SpaceMap::GetFit(DiskId id, const Query& query) const {
       (!query.may_use_reserved_homes && disk.has_only_reserved_homes())) {
     return Fit::kFull;
   }
-  if (disk.free_size < query.min_size + max_run_size_) return Fit::kUsesHeadroom;
+  // Elsewhere, a snapshot store would keep a further disk or server busy with its volume.
+  const bool shares_headroom = query.is_internal && query.usage.disks.contains(id);
+  if (disk.free_size < query.min_size + (max_run_size_ / (shares_headroom ? 4 : 1))) {
+    return Fit::kUsesHeadroom;
+  }
   if (query.is_internal) return Fit::kGood;
   // A stripe of second homes must not attract the volume's first homes.
   const auto continues_volume = [&] {
@@ -266,6 +278,10 @@ SpaceMap::Fit SpaceMap::GetFit(DiskId id, const Query& query) const {
       disk.is_for_small_volumes() && !query.is_small &&
       static_cast<double>(disk.usage.small_volume_size) >
           kParameters.placement.reserved_disk_fill * model_.disk_costs.mean_capacity;
+  if (is_crowded && model_.kind == PolicyKind::kAdaptive &&
+      disk.volume_count >= kParameters.placement.max_packed_volumes_per_disk) {
+    return Fit::kOvercrowded;
+  }
   return is_crowded || is_reserved ? Fit::kCrowded : Fit::kGood;
 }
 
@@ -300,7 +316,7 @@ SpaceMap::LocalityRank SpaceMap::GetLocalityRank(NodeId id, const Query& query, 
   }
   const bool is_too_small = free_size < query.remaining_size;
   return {fit == Fit::kGood && !has_size_class, !query.HasNode(id),
-          fit == Fit::kCrowded ? volume_count : 0, is_too_small,
+          IsCrowded(fit) ? volume_count : 0, is_too_small,
           is_too_small ? UINT64_MAX - free_size : free_size};
 }
 
@@ -379,7 +395,7 @@ DiskId SpaceMap::SelectDisk(NodeId node, const Query& query, Fit fit) const {
   }
   std::ranges::sort(disks, {}, [&](DiskId id) {
     const DiskSpace& disk = get_space(id);
-    return std::tuple(!query.usage.disks.contains(id), fit == Fit::kCrowded ? disk.volume_count : 0,
+    return std::tuple(!query.usage.disks.contains(id), IsCrowded(fit) ? disk.volume_count : 0,
                       disk.volume_count == 0, UINT64_MAX - disk.free_size, id.index);
   });
   disks.resize(std::min(disks.size(), query.stripe_width));

@@ -55,9 +55,6 @@ class SpaceMap {
 
   // Has no nodes and no volumes.
   explicit SpaceMap(const ClusterModel& model) : model_(model) {}
-  // Has the nodes and the volumes of `model`.
-  SpaceMap(const ClusterModel& model, const ClusterObservation& cluster,
-           std::span<const DiskId> lost_disks);
 
   // Requires that the model has the nodes of `cluster`.
   void UpdateNodes(const ClusterObservation& cluster, std::span<const DiskId> lost_disks);
@@ -74,6 +71,9 @@ class SpaceMap {
   // 0 for a disk that accepts no homes, or whose home list is full.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
   uint64_t GetUsedSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].usage.size; }
+
+  // The first homes of such a volume are striped, because one disk cannot absorb its bursts.
+  bool IsSmallVolume(uint64_t size) const;
 
   // True if `node` shares a failure domain with none of `homes`.
   bool IsSeparate(NodeId node, std::span<const DiskId> homes) const;
@@ -126,7 +126,7 @@ class SpaceMap {
     uint64_t GetVolumeSize(DiskId disk) const;
   };
   // How well a disk fits a request, from best to worst.
-  enum class Fit : uint8_t { kGood, kCrowded, kUsesHeadroom, kFull };
+  enum class Fit : uint8_t { kGood, kCrowded, kOvercrowded, kUsesHeadroom, kFull };
   using LocalityRank = std::tuple<bool, bool, size_t, bool, uint64_t>;
 
   DiskUsage MakeUsage(const HomeRequest& request, uint64_t size, uint64_t home_count) const;
@@ -141,6 +141,8 @@ class SpaceMap {
   std::optional<size_t> FindRequiredRack(const HomeRequest& request) const;
   std::pair<double, uint64_t> GetRackRank(const NodeSpace& node, const HomeRequest& request) const;
   LocalityRank GetLocalityRank(NodeId id, const Query& query, Fit fit) const;
+  static bool IsCrowded(Fit fit) { return fit == Fit::kCrowded || fit == Fit::kOvercrowded; }
+  Fit GetRankedFit(Fit fit) const;
   bool IsSmall(const HomeRequest& request) const;
   size_t GetStripeWidth(const HomeRequest& request) const;
   NodeId FindPartner(const HomeRequest& request) const;
@@ -148,8 +150,10 @@ class SpaceMap {
 
   const ClusterModel& model_;
   uint64_t max_run_size_ = 0;
-  std::vector<NodeSpace> nodes_;                        // Indexed by node ID.
-  std::vector<RackSpace> racks_;                        // A cluster without racks has one.
+  size_t first_gear_node_count_ =
+      0;                          // Of the nodes with first homes of volumes other than archives.
+  std::vector<NodeSpace> nodes_;  // Indexed by node ID.
+  std::vector<RackSpace> racks_;  // A cluster without racks has one.
   absl::flat_hash_map<VolumeId, VolumeUsage> volumes_;  // Never iterated.
 };
 

@@ -55,10 +55,15 @@ double UsageHistory::GetFirstReadRate() const {
          (weighted_seconds_ + ToSeconds(kParameters.usage.prior_time));
 }
 
-double UsageHistory::ForecastOffPeakShare(double prior_share) const {
-  const double prior_seconds = ToSeconds(kParameters.usage.busy_prior_time);
-  return (busy_seconds_[kOffPeak] - longest_episode_seconds_ + (prior_share * prior_seconds)) /
-         (observed_seconds_[kOffPeak] + prior_seconds);
+double UsageHistory::ForecastOffPeakShare() const {
+  return (busy_seconds_[kOffPeak] - longest_episode_seconds_) /
+         std::max(observed_seconds_[kOffPeak], ToSeconds(kParameters.usage.min_observed_time));
+}
+
+bool UsageHistory::is_peak_known() const {
+  // The totals decay, so they reach 16 hours after 18.
+  return observed_seconds_[kPeak] >= ToSeconds(kParameters.tiers.min_peak_time) ||
+         observed_seconds_[kOffPeak] + observed_seconds_[kPeak] >= ToSeconds(16h);
 }
 
 double UsageHistory::GetBusyShare(size_t period) const {

@@ -37,7 +37,9 @@ class UsageHistory {
 
   double GetBusyShare(size_t period) const;
   // Omits the longest episode, which may not recur.
-  double ForecastOffPeakShare(double prior_share) const;
+  double ForecastOffPeakShare() const;
+  // True once the observed time includes a peak of the cluster, or is too long to expect one.
+  bool is_peak_known() const;
   // The rate of the home reads that start an episode, and that would stall in standby.
   double GetFirstReadRate() const;
   bool has_weights() const { return total_weight_ >= 1; }

@@ -53,9 +53,9 @@ TEST_F(UsageHistoryTest, OwnReadsOverrideTheLeadingShares) {
 TEST_F(UsageHistoryTest, OnlyRecurringEpisodesAreForecast) {
   ObserveOffPeak(3h, true);
   ObserveOffPeak(9h, false);
-  EXPECT_NEAR(usage_.ForecastOffPeakShare(0), 0, 1e-6);
+  EXPECT_NEAR(usage_.ForecastOffPeakShare(), 0, 1e-6);
   ObserveOffPeak(3h, true);
-  EXPECT_GT(usage_.ForecastOffPeakShare(0), 0.05);
+  EXPECT_GT(usage_.ForecastOffPeakShare(), 0.05);
 }
 
 TEST_F(UsageHistoryTest, NewLeaderRestoresTheSharesAndCountsNoReadTwice) {

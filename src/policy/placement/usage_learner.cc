@@ -73,25 +73,11 @@ std::vector<double> MeasureLeadingShares(const ClusterModel& model) {
   return excesses;
 }
 
-double MeasureMedianOffPeakShare(const ClusterModel& model) {
-  std::vector<double> shares = {0};
-  for (const auto& [id, volume] : model.volumes) {
-    shares.push_back(volume.history.usage().GetBusyShare(kOffPeak));
-  }
-  const auto median = shares.begin() + (std::ssize(shares) / 2);
-  std::ranges::nth_element(shares, median);
-  return *median;
-}
-
-bool IsReserveShort(const ClusterModel& model) {
-  const size_t permanent_count = std::ranges::count_if(
-      model.nodes, [&](const NodeModel& node) { return model.HasLastHomes(node); });
-  const size_t idle_count = std::ranges::count_if(model.decisions.reserve.nodes, [&](NodeId id) {
-    return model.HasLastHomes(model.nodes[id]);
+double MeasureRequestedShare(const ClusterModel& model) {
+  const auto count = std::ranges::count_if(model.volumes, [](const auto& entry) {
+    return entry.second.write_count > 0 || entry.second.history.has_been_read();
   });
-  return idle_count -
-             DivideRoundingUp(idle_count, kParameters.reserve.candidates_per_uncounted_node) <
-         model.GetShedCount(permanent_count);
+  return static_cast<double>(count) / std::max(1.0, static_cast<double>(model.volumes.size()));
 }
 
 void LearnPrices(const ClusterModel& model, Duration elapsed, size_t period,
@@ -106,7 +92,6 @@ void LearnPrices(const ClusterModel& model, Duration elapsed, size_t period,
   };
   add_sample(prices.sampled_seconds, 1);
   add_sample(prices.stall_price_total, MeasureStallPrice(model));
-  add_sample(prices.reserve_shortage_seconds, IsReserveShort(model) ? 1 : 0);
 }
 
 void SampleRuns(const PolicyConfig& policy, Duration elapsed, VolumeModel& volume) {
@@ -149,7 +134,7 @@ void LearnUsage(ClusterModel& model) {
   if (prices.unsampled_run_time < kParameters.usage.run_sample_interval) return;
   const Duration run_time = std::exchange(prices.unsampled_run_time, {});
   for (auto& [id, volume] : model.volumes) SampleRuns(model.config.policy, run_time, volume);
-  prices.typical_off_peak_share = MeasureMedianOffPeakShare(model);
+  prices.requested_volume_share = MeasureRequestedShare(model);
   model.leading_run_shares = MeasureLeadingShares(model);
   for (auto& [id, volume] : model.volumes) model.UpdateLayout(volume);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "policy/cluster_model.h"
+#include "policy/forecast/stall_risk.h"
 
 namespace spindown {
 

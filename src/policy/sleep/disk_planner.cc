@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "policy/placement/migration_batch.h"
 #include "policy/sleep/slot_planner.h"
 
 namespace spindown {
@@ -143,7 +144,7 @@ std::optional<EnergyCause> FindSpinCause(const ClusterModel& model, const DiskMo
   using enum EnergyCause;
   DiskUse use = model.decisions.disks[disk.id];
   if (model.decisions.logs.disks[disk.id].is_in_use) use.AddCause(kLogs);
-  if (use.is_copying) use.AddCause(kMigration);
+  if (use.is_copying || IsHeldForMoves(model, disk.id)) use.AddCause(kMigration);
   if (IsCatchingUp(model, disk.id) || model.decisions.reclaim.disks[disk.id].is_urgent) {
     use.AddCause(kReclaim);
   }
@@ -151,7 +152,9 @@ std::optional<EnergyCause> FindSpinCause(const ClusterModel& model, const DiskMo
   if (use.has_sleep_command) return use.cause;
   if (model.kind == PolicyKind::kAlwaysOn) use.AddCause(kSettings);
   // Until its budget is overdrawn, a server that is not permanent may power off and stop it anyway.
-  const bool stays_powered = model.IsPermanent(model.nodes[disk.id.node]) || disk.cycle_credit < 0;
+  // The budget of any disk counts, or they would overdraw in turn and never release the server.
+  const NodeModel& node = model.nodes[disk.id.node];
+  const bool stays_powered = model.IsPermanent(node) || node.GetBootCredit() < 0;
   if (model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning() && stays_powered) {
     use.AddCause(kCycleBudget);
   }
