@@ -8,10 +8,7 @@ run waited, and writes fail with `ENOSPC` once the logs are full. No data is los
 **Cause.** The catch-up needs every valid unit of the replacement, and reads used a bypassed home only in a chain.
 
 **Fix, for reads.** Any available bypassed home and its replacement supply the ranges of an unavailable source. Only reads of
-the damaged unit wait (`DamagedReplacementTest.OnlyReadsOfTheDamagedUnitWait`).
+the damaged unit wait (`DamagedTargetTest.OnlyReadsOfTheDamagedUnitWait`).
 
-**Cost.** A read that waits for such a run asks its replacement once a second.
-
-**Open, for writes.** The catch-up would have to invalidate that unit on the returned home, which holds older data there, and
-no request does so. It was not attempted, because a mistake would serve that data.
-`DamagedReplacementTest.BypassedHomeCatchesUpTheOtherUnits` is expected to fail.
+**Fix, for writes.** [Homes hold extents](homes-hold-extents.md): the returned home regains every sector but the damaged ones, takes reclaim, and is a
+source for the next home. `DamagedTargetTest.ReturnedHomeRegainsTheOtherUnitsAndPinsNoRecord` writes four times the logs' capacity in that state.

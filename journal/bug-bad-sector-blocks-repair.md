@@ -24,9 +24,9 @@ come first, and the targets rotate after a failure (`DamagedSourceTest.BlockedCo
 
 **Cost.** Feature level 5.
 
-**Still open.** A volume stores absent sectors for about 512 units. A partial write to a further damaged unit
-pins the logs until the node returns or is removed with `--destroyed`; `DamagedHomeReadTest.PartialWrites*` shows it. The
-state is one etcd value, so an unbounded list must be stored elsewhere, which was not attempted.
+**Later.** A volume stored absent sectors for only about 512 units, and a partial write to a further one pinned the logs. A new home now
+[holds exactly the sectors that it has](homes-hold-extents.md); `DamagedHomeReadTest.PartialWrites*` writes to 1,024 damaged units. What remains is the damaged
+disk's own limit of about 10,000 partly valid units, and 65,536 held ranges in a volume.
 
-**Test.** `DamagedSourceTest.Copy*`, `DamagedSourceTest.FailedHomeIsBypassed*`, `IncompleteHomeTest.PartialWrites*` and
-`IncompleteHomeTest.ReadsAndCatchUp*` failed before the fix. `tests/faults/test_incomplete_homes.py` uses real processes.
+**Test.** `DamagedSourceTest.Copy*`, `DamagedSourceTest.FailedHome*`, `PartialHomeTest.PartialWrites*` and
+`PartialHomeTest.ReadsAndCatchUp*` failed before the fix. `tests/faults/test_incomplete_homes.py` uses real processes.

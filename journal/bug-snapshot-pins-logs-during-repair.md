@@ -8,8 +8,8 @@ writes were refused. None was refused without the snapshot, without the failure,
 **Cause.** A lost home holds back truncation until it is bypassed or its run is copied. With a snapshot no home is
 bypassed, because a catch-up could overwrite units while no home is readable to preserve them from.
 
-**Fix.** Open. Without that condition the test and 200 seeds passed, but nothing would then protect the snapshot in such
-a catch-up, so the change was dropped. The preservation would have to read from a bypassed home and its replacement.
+**Fix.** [Homes hold extents](homes-hold-extents.md). The preservation reads from any holder, so the condition is gone. Removing it earlier passed the test
+and 200 seeds, but nothing would have protected the snapshot in such a catch-up.
 
-**Test.** `tests/simulator/test_repair_with_small_logs.py`; the case with a snapshot is expected to fail. Since direct copies and the pacing
+**Test.** `tests/simulator/test_repair_with_small_logs.py`; the case with a snapshot failed before the fix. Since direct copies and the pacing
 of writers, the repair of 100 GiB ends before any write times out, so that case has 300 GiB.

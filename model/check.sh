@@ -57,7 +57,7 @@ for bug in $(list_bugs); do
   echo "caught $bug"
 done
 
-for name in striping replacement snapshot; do
+for name in striping snapshot; do
   model="$model_directory/$name.pml"
   verify_model "$name"
   for bug in $(list_bugs); do

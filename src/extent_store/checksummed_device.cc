@@ -78,10 +78,6 @@ Task<Result<Payload>> ChecksummedDevice::ReadAtOnce(ByteRanges ranges, DataAcces
     co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch in the unit at offset={}",
                         failed->index * unit_size);
   }
-  const auto is_written = [](const UnitRead& unit) { return unit.state.is_written; };
-  if (access.is_replacement && !std::ranges::all_of(units, is_written)) {
-    co_return MakeError(ErrorCode::kNotFound, "a unit of the replacement is unwritten");
-  }
 
   Payload data;
   const UnitRead* unit = units.data();
@@ -148,8 +144,7 @@ Task<Result<>> ChecksummedDevice::Zero(ByteRange range, DataAccess access) {
   std::vector<WritePiece> pieces;
   const ByteRange units = SplitZeroRange(range, pieces);
   Result<> status = co_await Write(std::move(pieces), access);
-  // Most of a replacement is unwritten, and its repair would wait for each discard.
-  bool needs_discard = !access.is_replacement;
+  bool needs_discard = !access.is_partial_home;
   for (uint64_t offset = units.offset; status && offset < units.end();) {
     const ByteRange part =
         GetAlignedPrefix(MakeRange(offset, units.end()), kMaxZeroedUnitCount * unit_size);
@@ -202,7 +197,7 @@ Task<Result<>> ChecksummedDevice::ReadUnits(std::span<UnitRead> units, DataAcces
   const uint64_t unit_size = GetUnitSize();
   ByteRanges ranges;
   for (UnitRead& unit : units) {
-    if (unit.needed_sectors == 0 && !access.is_replacement) continue;
+    if (unit.needed_sectors == 0) continue;
     std::optional<UnitState> state = table_.units().FindState(unit.index);
     if (!state) {
       const auto loaded = co_await table_.units().LoadState(unit.index, access.context);
@@ -354,8 +349,7 @@ Result<> ChecksummedDevice::PlanUpdates(std::span<const UnitUpdate> updates,
     }
     // A unit that holds zeros already need not be padded with them.
     if (unit.is_read && !unit.state.is_written) unit.state.is_written = unit.data.IsAllZeros();
-    plan.AddUpdate(updates[index], unit.state, unit.data, access.is_preallocated,
-                   access.is_replacement);
+    plan.AddUpdate(updates[index], unit.state, unit.data, access.is_preallocated);
     unit.data = {};
   }
   return {};

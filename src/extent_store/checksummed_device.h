@@ -12,9 +12,8 @@ struct DataAccess {
   IoContext context;
   // An unwritten unit then costs the same I/O as one that was written with zeros.
   bool is_preallocated = false;
-  // A unit of zeros counts as written, and a torn write of a whole unit leaves it unwritten.
-  // A read of an unwritten unit fails with kNotFound.
-  bool is_replacement = false;
+  // Zeroing an unwritten range discards nothing. A copy does that for most of a sparse run.
+  bool is_partial_home = false;
 };
 
 // Reads and writes the data of a home region under the checksums of its HomeTable, which must be

@@ -262,8 +262,9 @@ TEST_F(ChecksummedDeviceTest, SectorWithItsOwnCrc64DiffersFromZerosAndFromItsOth
   for (const Payload& written : versions) {
     ASSERT_EQ(ComputeCrcChecksum(written), 0);
     Payload unit = written;
+    unit.Append(MakeSectors('c'));  // A unit of zeros would count as unwritten.
     unit.PadWithZeros(kUnitSize);
-    ASSERT_TRUE(Write(kOffset, unit, {.is_replacement = true}));
+    ASSERT_TRUE(Write(kOffset, unit));
     for (const Payload& stored : versions) {
       disk_.contents.Write(kOffset, stored);
       EXPECT_EQ(ReadSectors(kOffset) == "!", &stored != &written);

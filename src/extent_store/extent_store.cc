@@ -212,9 +212,7 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<LocalHomePtr> opened = disk.OpenHome(request.header, request.home);
     // A home without space has never been written.
-    if (HasError(opened, ErrorCode::kNoSpace) && !request.home.is_replacement) {
-      co_return MakeZeroResponse(request);
-    }
+    if (HasError(opened, ErrorCode::kNoSpace)) co_return MakeZeroResponse(request);
     if (!opened) co_return ForwardError(opened);
     if (request.ranges.empty()) co_return DataResponse();
     co_return co_await ReadRanges(disk, **opened, request);
@@ -241,19 +239,22 @@ class DiskExtentStore final : public ExtentStore {
     }
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
     if (!valid) co_return ForwardError(valid);
-    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated,
-                            request.home.is_replacement && home.entry.is_incomplete};
+    const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
     const bool is_reserved = home.stage == LocalHome::Stage::kReserved;
     Result<Payload> data;
     if (!is_reserved) {
       data = co_await disk.data().Read(std::move(device_ranges), access);
-    } else if (access.is_replacement) {
-      data = MakeError(ErrorCode::kNotFound, "replacement {} has no written unit", home.entry.id);
     } else if (access.is_preallocated) {
       for (ByteRange& range : device_ranges) range = AlignOutward(range, disk.data().GetUnitSize());
       data = co_await disk.device().Read(device_ranges, access.context);
     }
     if (home.is_dropped) co_return MakeDroppedError(home);
+    // The copy of a later manager can have overwritten the ranges with older data.
+    if (const Epoch epoch = request.header.epoch;
+        home.last_accepted_write.first > epoch &&
+        (home.entry.is_incomplete || home.entry.write_stamp.epoch() > epoch)) {
+      co_return MakeError(ErrorCode::kFenced, "epoch={} ended during the read", epoch);
+    }
     if (!data) co_return ForwardError(data);
     if (is_reserved) co_return MakeZeroResponse(request);
     co_return DataResponse{.data = *std::move(data), .takes_appends = disk.device().TakesAppends()};
@@ -282,9 +283,7 @@ class DiskExtentStore final : public ExtentStore {
 
   Task<Result<ListHomeDataResponse>> ListData(ListHomeDataRequest request) {
     const Result<LocalHomePtr> home = co_await OpenRange(request, ListHomeDataRequest::kMaxLength);
-    if (HasError(home, ErrorCode::kNoSpace) && !request.home.is_replacement) {
-      co_return ListHomeDataResponse();
-    }
+    if (HasError(home, ErrorCode::kNoSpace)) co_return ListHomeDataResponse();
     if (!home) co_return ForwardError(home);
     auto ranges = co_await disks_[request.home.disk_index]->FindWrittenRanges(
         **home, request.range, {request.header.volume});
@@ -313,8 +312,11 @@ class DiskExtentStore final : public ExtentStore {
                           "ranges must be nonempty, sorted and disjoint");
     }
     CopyOperation copy{request};
-    const Result<EmptyResponse> written = co_await WriteHome(
-        {.header = request.header, .home = request.home, .sequence = request.sequence}, &copy);
+    const Result<EmptyResponse> written = co_await WriteHome({.header = request.header,
+                                                              .home = request.home,
+                                                              .priority = request.priority,
+                                                              .sequence = request.sequence},
+                                                             &copy);
     if (!written) co_return ForwardError(written);
     co_return copy.response;
   }
@@ -390,8 +392,11 @@ class DiskExtentStore final : public ExtentStore {
       co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} was superseded by {}",
                           request.sequence, sequence);
     }
-    if (request.store_version > home.entry.store_version) {
-      home.entry.store_version = request.store_version;
+    const bool is_partial = request.home.is_partial;
+    if (request.store_version > home.entry.store_version ||
+        (is_partial && !home.entry.is_incomplete)) {
+      home.entry.store_version = std::max(home.entry.store_version, request.store_version);
+      home.entry.is_incomplete |= is_partial;
       disk.UpdateEntry(home);
     }
     Result<> status;
@@ -402,21 +407,22 @@ class DiskExtentStore final : public ExtentStore {
                              .priority = request.priority,
                              .request_time = model_clock_.GetTime()},
                             home.entry.is_preallocated,
-                            request.home.is_replacement};
+                            is_partial};
     if (status) {
       status = co_await WritePieces(disk.data(), home, request.header, request.pieces, access);
     }
     if (status && copy != nullptr) status = co_await ApplyCopy(disk.data(), home, *copy, access);
     if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
-    // A copy skips the units of a damaged page, because they are listed as written.
     if (status && request.completes_home && home.entry.is_incomplete &&
         home.entry.scrub.damaged_range.length > 0) {
-      status =
-          MakeError(ErrorCode::kConflict, "replacement {} has unreported damage", home.entry.id);
+      status = MakeError(ErrorCode::kConflict, "home {} has unreported damage", home.entry.id);
     }
     if (status && (request.new_watermark || home.stage != LocalHome::Stage::kStored)) {
-      status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()),
+      const Version stamp = is_partial && request.new_watermark
+                                ? Version::Make(request.header.epoch, request.sequence)
+                                : Version();
+      status = co_await disk.StoreHome(home, request.new_watermark.value_or(Version()), stamp,
                                        request.completes_home);
     }
     co_return status;

@@ -47,7 +47,7 @@ ReadHomeRequest HomeCopy::TakeChunk() {
   const CopyHomeRequest& request = options_.request;
   ReadHomeRequest chunk{.header = request.header,
                         .home = request.source,
-                        .priority = IoPriority::kBackground,
+                        .priority = request.priority,
                         .is_paced = request.source_node != request.header.node};
   chunk.header.node = request.source_node;
   chunk.header.boot_id = request.source_boot_id;

@@ -56,7 +56,7 @@ Result<LocalHomePtr> HomeDisk::OpenHome(const ManagerHeader& header,
     return MakeError(ErrorCode::kNotFound, "home {} of volume {} was dropped", reference.id,
                      volume);
   }
-  const bool is_usable = home && (reference.is_replacement || !home->entry.is_incomplete);
+  const bool is_usable = home && (reference.is_partial || !home->entry.is_incomplete);
   const Version watermark = is_usable ? home->durable_watermark : Version();
   if (watermark < reference.minimum_watermark) {
     probes_.RecordHit("extent_store.stale_home");
@@ -64,6 +64,15 @@ Result<LocalHomePtr> HomeDisk::OpenHome(const ManagerHeader& header,
                      "home {} of volume {} has watermark {}.{}, below minimum_watermark={}.{}",
                      reference.id, volume, watermark.epoch(), watermark.sequence(),
                      reference.minimum_watermark.epoch(), reference.minimum_watermark.sequence());
+  }
+  if (const Version stamp = home ? home->entry.write_stamp : Version();
+      stamp < reference.minimum_write_stamp) {
+    probes_.RecordHit("extent_store.stale_write_stamp");
+    return MakeError(ErrorCode::kStaleHome,
+                     "home {} of volume {} has write stamp {}.{}, below minimum_write_stamp={}.{}",
+                     reference.id, volume, stamp.epoch(), stamp.sequence(),
+                     reference.minimum_write_stamp.epoch(),
+                     reference.minimum_write_stamp.sequence());
   }
   if (!home) return ReserveHome(key, reference);
   if (home->entry.run != reference.run) {
@@ -133,13 +142,15 @@ Task<Result<>> HomeDisk::RepairMetadata(IoContext context) {
   co_return status;
 }
 
-Task<Result<>> HomeDisk::StoreHome(LocalHome& home, Version watermark, bool completes_home) {
+Task<Result<>> HomeDisk::StoreHome(LocalHome& home, Version watermark, Version write_stamp,
+                                   bool completes_home) {
   if (home.is_dropped) co_return {};
   for (const ByteRange fragment : home.entry.fragments) {
     for (const ByteRange unit : data_.TakeUnrepairedUnits(fragment)) RecordDeviceDamage(unit);
   }
   if (home.stage != LocalHome::Stage::kStored || watermark > home.entry.watermark ||
-      completes_home) {
+      write_stamp > home.entry.write_stamp || completes_home) {
+    home.entry.write_stamp = std::max(home.entry.write_stamp, write_stamp);
     if (completes_home) home.entry.is_incomplete = false;
     home.entry.watermark = std::max(home.entry.watermark, watermark);
     table().PutHome(home.entry);
@@ -205,7 +216,7 @@ Task<Result<>> HomeDisk::RelabelHome(HomeKey key, HomeKey new_key, Version new_w
     home.entry.volume = new_key.volume;
     home.entry.volume_nonce = new_key.volume_nonce;
     home.entry.id = new_key.id;
-    home.entry.store_version = {};
+    home.entry.store_version = home.entry.write_stamp = {};
     home.entry.watermark = home.durable_watermark = new_watermark;
     dropped_keys_.insert(key);
     table().RemoveHome(key);
@@ -251,7 +262,7 @@ Result<LocalHomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& ref
                   .fragments = allocator_.Allocate(run.length),
                   .volume_nonce = key.volume_nonce,
                   .is_preallocated = reference.is_preallocated,
-                  .is_incomplete = reference.is_replacement};
+                  .is_incomplete = reference.is_partial};
   if (!entry.fragments.empty() &&
       table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
     return AddHome(std::move(entry), LocalHome::Stage::kReserved);

@@ -50,9 +50,10 @@ class HomeDisk {
   // mount reads those otherwise.
   Task<Result<>> RepairMetadata(IoContext context);
 
-  // Durably records a zeroed `home`, with at least `watermark`, and the checksums of all completed
-  // writes.
-  Task<Result<>> StoreHome(LocalHome& home, Version watermark, bool completes_home = false);
+  // Durably records a zeroed `home`, with at least `watermark` and `write_stamp`, and the checksums
+  // of all completed writes.
+  Task<Result<>> StoreHome(LocalHome& home, Version watermark, Version write_stamp = {},
+                           bool completes_home = false);
   // The next commit of the table stores the changed entry of `home`, if that is a stored one.
   void UpdateEntry(const LocalHome& home);
 

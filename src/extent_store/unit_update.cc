@@ -104,14 +104,13 @@ std::vector<UnitUpdate> SplitIntoUnits(std::vector<WritePiece> pieces, uint64_t 
 }
 
 void WritePlan::AddUpdate(const UnitUpdate& update, UnitState state, const Payload& data,
-                          bool should_write_zeros, bool is_replacement) {
+                          bool should_write_zeros) {
   const ByteRange whole_unit{0, update.unit.length};
   const SectorMask other_sectors = MakeSectorMask(whole_unit) & ~update.sectors;
   UnitTransition& transition = transitions.emplace_back();
   if (!state.is_written || other_sectors == 0) {
     Payload contents = BuildContents(update, {}, whole_unit);
-    const bool has_data = is_replacement || !contents.IsAllZeros();
-    if (is_replacement && state.is_written) transition.state_during_write = UnitState();
+    const bool has_data = !contents.IsAllZeros();
     transition.final_state = {.checksum = ComputeStoredChecksum(contents), .is_written = has_data};
     if (has_data || should_write_zeros) {
       AppendPiece(pieces, update.unit.offset, std::move(contents));

@@ -39,7 +39,7 @@ struct WritePlan {
   // The unit is in `state`, and holds `data`. That may be empty if `update` keeps no valid sector
   // of a written unit. Zeros are written to an unwritten unit only if `should_write_zeros`.
   void AddUpdate(const UnitUpdate& update, UnitState state, const Payload& data,
-                 bool should_write_zeros, bool is_replacement);
+                 bool should_write_zeros);
 
   std::vector<UnitTransition> transitions;  // One for each update.
   std::vector<WritePiece> pieces;           // Whole physical sectors.

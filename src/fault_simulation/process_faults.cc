@@ -23,8 +23,8 @@ Task<> CutNodePower(FaultState& state) {
   state.PowerOn(server);
 }
 
-// Lasts long enough for a repair to begin. Once a home is bypassed, the storage faults may hit the
-// run's last readable home or its replacement.
+// Lasts long enough for a repair to begin. Once the failed home is partial, the storage faults may
+// hit the run's last readable home or the new one.
 Task<> SuspendHomeNode(FaultState& state) {
   SimulationContext& context = state.context;
   const VolumeId volume = 1 + state.random.DrawBelow(context.scenario.volumes.size());
@@ -41,7 +41,8 @@ Task<> SuspendHomeNode(FaultState& state) {
   while (!state.is_stopped && context.clock.GetTime() < end_time) {
     if (server.is_running()) server.KillProcess();
     if (state.random.DrawBernoulli(0.05)) state.workload.TriggerBursts();
-    if (context.damaged_node == 0 && draw_home().bypassed_watermark) {
+    if (const HomeRecord home = draw_home();
+        context.damaged_node == 0 && home.IsPartial() && home.disk.node == node) {
       context.damaged_node = draw_home().disk.node;
     }
     co_await context.clock.SleepFor(200ms);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/failure_domain.h"
+#include "metadata/held_ranges.h"
 
 namespace spindown {
 namespace {
@@ -19,6 +20,32 @@ std::string_view FindDefect(const RemainingHome& remaining) {
     return "is not verified in the last boot of its node";
   }
   return {};
+}
+
+// True if the legacy `homes` that satisfy `is_counted` have every write that the bypassed `home`
+// lacks. Together they are one copy.
+bool HasLaterWrites(std::span<const HomeRecord> homes, const HomeRecord& home, auto is_counted) {
+  for (const HomeRecord* last = &home;;) {
+    const auto next = std::ranges::find_if(homes, [&](const HomeRecord& other) {
+      return FollowsBypassedHome(other, *last) && is_counted(other);
+    });
+    if (next == homes.end() || !next->bypassed_watermark) return next != homes.end();
+    last = &*next;
+  }
+}
+
+// Counts the copies among the `holders` of one sector.
+uint32_t CountHolders(std::span<const HomeRecord> holders, auto is_counted,
+                      const CopyFilter& filter) {
+  const auto is_accepted = [&](const HomeRecord& home) {
+    const auto& accepts_home =
+        home.is_readable ? filter.accepts_readable_home : filter.accepts_incomplete_home;
+    return home.HasData() && is_counted(home.disk) && (!accepts_home || accepts_home(home));
+  };
+  return CountCopies(holders, [&](const HomeRecord& home) {
+    return is_accepted(home) && !home.replacement &&
+           (!home.bypassed_watermark || HasLaterWrites(holders, home, is_accepted));
+  });
 }
 
 }  // namespace
@@ -123,32 +150,19 @@ std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit u
                                          const CopyFilter& filter) {
   const auto is_in_unit = [&](DiskId disk) { return unit.Contains(disk); };
   const auto is_other = [&](DiskId disk) { return !unit.Contains(disk) && is_counted(disk); };
-  const auto is_other_part = [&](const HomeRecord& home) {
-    return is_other(home.disk) &&
-           (!filter.accepts_incomplete_home || filter.accepts_incomplete_home(home));
-  };
   std::optional<uint32_t> min_count;
   const auto add_count = [&](uint32_t count) {
     min_count = std::min(min_count.value_or(count), count);
   };
   for (const RunState& run : state.runs) {
-    const auto holds_data_in_unit = [&](const HomeRecord& home) {
-      const auto forms_copy = [&](const HomeRecord& other) {
-        return FollowsBypassedHome(other, home) || FollowsBypassedHome(home, other);
+    if (std::ranges::none_of(run.homes, is_in_unit, &HomeRecord::disk)) continue;
+    for (const std::vector<HomeRecord>& holders : ListHolderSets(run)) {
+      const auto has_data_in_unit = [&](const HomeRecord& home) {
+        return is_in_unit(home.disk) && home.HasData();
       };
-      return is_in_unit(home.disk) &&
-             (home.is_readable || std::ranges::any_of(run.homes, forms_copy));
-    };
-    const auto is_other_copy = [&](const HomeRecord& home) {
-      if (!is_other(home.disk)) return false;
-      if (!home.is_readable) {
-        return !home.replacement && is_other_part(home) &&
-               HasLaterWrites(run.homes, home, is_other_part);
+      if (std::ranges::any_of(holders, has_data_in_unit)) {
+        add_count(CountHolders(holders, is_other, filter));
       }
-      return !filter.accepts_readable_home || filter.accepts_readable_home(home);
-    };
-    if (std::ranges::any_of(run.homes, holds_data_in_unit)) {
-      add_count(CountCopies(run.homes, is_other_copy));
     }
   }
   for (const StreamRecord& stream : state.streams) {

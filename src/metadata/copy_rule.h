@@ -90,13 +90,13 @@ Result<> CheckNoUnlistedData(const UnlistedDataRecord& record, uint64_t restore_
 struct CopyFilter {
   std::function<bool(const HomeRecord&)> accepts_readable_home;
   std::function<bool(const StreamRecord&, const StreamMember&)> accepts_member;
-  // For a bypassed home and for its replacement.
+  // For a partial home.
   std::function<bool(const HomeRecord&)> accepts_incomplete_home;
 };
 
 // Returns the fewest copies that any run or stream with a copy on `unit` has elsewhere, on disks
-// that satisfy `is_counted`. Unset if `unit` holds no copy of the volume. A bypassed home and its
-// replacement are one copy, which needs both of their disks.
+// that satisfy `is_counted`. Unset if `unit` holds no copy of the volume. A partial home is a copy
+// of the ranges that it holds.
 std::optional<uint32_t> CountOtherCopies(const VolumeState& state, StorageUnit unit,
                                          const std::function<bool(DiskId)>& is_counted,
                                          const CopyFilter& filter = {});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/held_ranges.h"
+
 namespace spindown {
 namespace {
 
@@ -94,11 +96,36 @@ TEST(CountOtherCopiesTest, ReturnsTheMinimumOverRunsAndStreams) {
   EXPECT_EQ(CountOtherCopies(state, {2, 1}, is_counted), std::nullopt);
 }
 
+TEST(CountOtherCopiesTest, PartialHomesAreCopiesOfTheirRanges) {
+  constexpr ByteRange kRun{8 * kMiB, 8 * kMiB};
+  const auto make_partial_home = [&](NodeId node, std::vector<ByteRange> ranges) {
+    return HomeRecord{.id = node,
+                      .disk = {node, 0},
+                      .is_readable = false,
+                      .held_ranges = PackRanges(ranges, kRun, kMiB)};
+  };
+  VolumeState state{.runs = {{{{1, {1, 0}},
+                               make_partial_home(2, {{8 * kMiB, kMiB}, {10 * kMiB, 6 * kMiB}}),
+                               make_partial_home(3, {{9 * kMiB, kMiB + kSectorSize}})}}}};
+  const auto count_copies = [&](NodeId node, NodeId failed_node) {
+    return CountOtherCopies(state, {node}, [&](DiskId disk) { return disk.node != failed_node; });
+  };
+  EXPECT_EQ(count_copies(1, /*failed_node=*/0), 1);
+  EXPECT_EQ(count_copies(1, /*failed_node=*/3), 0);
+  EXPECT_EQ(count_copies(3, /*failed_node=*/1), 0);
+  state.runs[0].homes[2] = make_partial_home(3, {{10 * kMiB, kSectorSize}});
+  EXPECT_EQ(count_copies(1, /*failed_node=*/0), 0);
+  EXPECT_EQ(count_copies(3, /*failed_node=*/1), 1);
+  state.runs[0].homes[1].is_placeholder = true;
+  EXPECT_EQ(count_copies(3, /*failed_node=*/1), 0);
+  EXPECT_EQ(count_copies(2, /*failed_node=*/0), std::nullopt);
+}
+
 TEST(CountOtherCopiesTest, BypassedHomeAndItsReplacementAreOneCopy) {
   VolumeState state{.runs = {{{{1, {1, 0}}, {2, {2, 0}}, {3, {3, 0}}}}}};
   std::vector<HomeRecord>& homes = state.runs[0].homes;
-  homes[1].MarkBypassed();
-  homes[2].is_readable = false;
+  homes[1].bypassed_watermark.emplace();
+  homes[1].is_readable = homes[2].is_readable = false;
   homes[2].replacement.emplace();
   const auto count_copies = [&](NodeId node, NodeId failed_node) {
     return CountOtherCopies(state, {node}, [&](DiskId disk) { return disk.node != failed_node; });
@@ -110,8 +137,7 @@ TEST(CountOtherCopiesTest, BypassedHomeAndItsReplacementAreOneCopy) {
   EXPECT_EQ(count_copies(1, /*failed_node=*/2), 0);
   EXPECT_EQ(count_copies(1, /*failed_node=*/3), 0);
 
-  homes[2].watermark = {5};
-  homes[2].MarkBypassed();
+  homes[2].bypassed_watermark = {5};
   EXPECT_EQ(count_copies(1, /*failed_node=*/1), 0);
   homes.push_back({.id = 4, .disk = {4, 0}, .is_readable = false, .replacement = Replacement{{5}}});
   EXPECT_EQ(count_copies(1, /*failed_node=*/1), 1);

@@ -29,12 +29,13 @@ struct HomeEntry {
   VolumeNonce volume_nonce = 0;
   bool is_preallocated = false;
   ScrubProgress scrub;
-  bool is_incomplete = false;  // See HomeReference::is_replacement.
+  bool is_incomplete = false;  // See HomeReference::is_partial.
   Version store_version;       // The highest WriteHomeRequest::store_version.
+  Version write_stamp;         // See HomeReference::minimum_write_stamp.
 
   HomeKey GetKey() const { return {volume, volume_nonce, id}; }
   // An upper bound for any values.
-  uint64_t GetMaxEncodedSize() const { return 144 + (24 * fragments.size()); }
+  uint64_t GetMaxEncodedSize() const { return 156 + (24 * fragments.size()); }
 };
 
 // The sectors of a unit that its checksum omits, one bit for each.

@@ -30,6 +30,7 @@ struct CopyHomeRequest {
   BootId source_boot_id = 0;
   HomeReference source;
   std::vector<ByteRange> ranges;  // Sorted, disjoint and not empty.
+  IoPriority priority = IoPriority::kBackground;
 };
 
 }  // namespace spindown

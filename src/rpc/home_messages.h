@@ -25,10 +25,13 @@ struct HomeReference {
   Version minimum_watermark;
   // The home counts as fully written: a request for its unwritten space accesses the disk too.
   bool is_preallocated = false;
-  // The written units of the home are its valid ones, so they include those that hold only zeros.
-  // A home that such a request creates is incomplete: other requests and HomeSummary see watermark
-  // 0, until a WriteHomeRequest completes it.
-  bool is_replacement = false;
+  Reserved<bool> is_replacement;
+  // A write makes the home incomplete, unless it has `completes_home`. Requests without this flag,
+  // and HomeSummary, then see watermark 0.
+  bool is_partial = false;
+  // A write with `is_partial` and a watermark durably sets the home's stamp to its epoch and
+  // sequence. A lower stamp gives kStaleHome too.
+  Version minimum_write_stamp;
 };
 
 // A home as its disk lists it.
@@ -40,7 +43,7 @@ struct HomeSummary {
 };
 
 // Fails with kCorrupt on a checksum mismatch. Fails with kNotFound if the home was dropped before
-// the read completed, and for an unwritten unit of an incomplete replacement.
+// the read completed.
 struct ReadHomeRequest {
   static constexpr Method kMethod = Method::kReadHome;
   using Response = DataResponse;
@@ -107,7 +110,7 @@ struct WriteHomeRequest {
   std::vector<WritePiece> pieces;
   std::vector<ByteRange> zero_ranges;
   std::optional<Version> new_watermark;
-  // Together with `new_watermark`. A replacement gets kConflict until it has reported its damage.
+  // Together with `new_watermark`. The home gets kConflict until it has reported its damage.
   bool completes_home = false;
   // The records of the volume's snapshot store up to this version preserve every unit that the
   // request overwrites. It becomes durable no later than any data of the request.

@@ -1,4 +1,4 @@
-"""A replacement home that fails is bypassed like the home that it replaces."""
+"""A new home that fails loses its pinned ranges like the home that it replaces."""
 
 import signal
 

@@ -1,4 +1,4 @@
-"""Replacements and bypassed homes supply the units that a damaged home lacks."""
+"""Partial homes supply the units that a damaged home lacks."""
 
 import random
 
@@ -87,7 +87,7 @@ def erase_homes(cluster, node):
         path.unlink()
 
 
-def test_bypassed_home_supplies_a_unit_after_its_replacement_is_erased(start_cluster):
+def test_failed_home_supplies_a_unit_after_its_replacement_is_erased(start_cluster):
     cluster, _, _, replacement_node = start_incomplete_repair(start_cluster)
     write_more_than_log_capacity(cluster)
     cluster.kill_process(replacement_node)
@@ -97,7 +97,7 @@ def test_bypassed_home_supplies_a_unit_after_its_replacement_is_erased(start_clu
     write_more_than_log_capacity(cluster)
 
 
-def test_accept_loss_abandons_an_erased_bypassed_home(start_cluster):
+def test_accept_loss_abandons_an_erased_partial_home(start_cluster):
     cluster, _, failed_node, _ = start_incomplete_repair(start_cluster)
     write_more_than_log_capacity(cluster)
     erase_homes(cluster, failed_node)

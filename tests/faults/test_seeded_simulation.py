@@ -19,6 +19,7 @@ REGRESSION_SEEDS = (REPOSITORY_ROOT / "tests/faults/regression_seeds.txt").read_
 RARE_PROBES = {
     "controller.heartbeat_predates_restore",
     "extent_store.no_space",
+    "extent_store.stale_write_stamp",
     "manager.lost_range_zeroed",
     "manager.queued_read_refused",
     "manager.range_lost",

@@ -8,9 +8,6 @@ import pytest
 from harness.commands import run_spindown
 
 WRITE_SIZE = 16384
-SNAPSHOT_PINS_LOGS = pytest.mark.xfail(
-    strict=True, reason="snapshot-pins-logs-during-repair: no lost home of a snapshot is bypassed"
-)
 
 
 @pytest.mark.parametrize(
@@ -20,7 +17,7 @@ SNAPSHOT_PINS_LOGS = pytest.mark.xfail(
         (100, "incremental"),
         # This copy outlasts manager.request_timeout_seconds by far.
         (300, "none"),
-        pytest.param(300, "incremental", marks=SNAPSHOT_PINS_LOGS),
+        (300, "incremental"),
     ],
 )
 def test_no_write_is_refused_during_a_repair(tmp_path, size_gib, backup):

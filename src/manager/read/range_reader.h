@@ -35,7 +35,6 @@ class RangeReader {
   // The caller must not suspend between the constructor, these calls and Read.
   // `source` is read only where no other copy is intact.
   void AvoidSource(const Source& source) { planner_.ExcludeSource(source); }
-  void AllowReplacement(ReplacementSource source) { planner_.AllowReplacement(source); }
   // See ReadPlanner::PlanRange for `max_version`.
   void AddRange(ByteRange range, Version max_version = kLatestVersion) {
     planner_.PlanRange(range, plan_, max_version);
@@ -67,6 +66,7 @@ class RangeReader {
   struct SourceRead {
     Source source;
     BootId boot_id = 0;
+    uint64_t release_count = 0;  // Of the run of a home.
     TimePoint send_time;
     absl::InlinedVector<ByteRange, 1> ranges;
     uint64_t size = 0;
@@ -95,16 +95,12 @@ class RangeReader {
   void HandleError(const SourceRead& read, const Error& error);
 
   Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);
-  // Bypassed homes and their replacements supply one piece of an unavailable source.
-  Task<bool> TryReadBypassedChain();
   Task<Result<>> AwaitSources(SourceRank worst_rank, TimePoint deadline);
   Task<Result<>> ReadDamagedPieces(TimePoint deadline);
-  // Requires that `piece` was planned after the last suspension. It can succeed without data.
-  Task<Result<>> ReadIncompleteHomes(ReadPiece& piece, TimePoint deadline);
-  // True if no bisection of `range` can find a sector in a readable home or a log.
+  // True if no bisection of `range` can find a sector in a home or a log.
   bool IsFailureLocated(ByteRange range) const;
-  // Reads each half of `piece`. Once the failure is located, it reports `missing_range` as lost.
-  Task<Result<>> BisectPiece(ReadPiece& piece, ByteRange missing_range, TimePoint deadline);
+  // Reads each half of `piece`. Once the failure is located, it reports the piece as lost.
+  Task<Result<>> BisectPiece(ReadPiece& piece, TimePoint deadline);
 
   const VolumeCopies& copies_;
   VolumeContext& volume_;

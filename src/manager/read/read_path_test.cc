@@ -401,7 +401,7 @@ class RemovalDelayTest : public ReadPathTest, public testing::WithParamInterface
 
 INSTANTIATE_TEST_SUITE_P(Delays, RemovalDelayTest, testing::Range(0, 2000, 400));
 
-TEST_P(RemovalDelayTest, ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved) {
+TEST_P(RemovalDelayTest, ReadThatWaitsForAPartialHomeFailsOnceItsNodeIsRemoved) {
   record_.size = kRunSize;
   record_.runs.resize(1);
   StartWithReclaimedBlock();
@@ -413,7 +413,7 @@ TEST_P(RemovalDelayTest, ReadThatWaitsForABypassedHomeFailsOnceItsNodeIsRemoved)
   for (uint64_t size = 0; size < 4 * config_.disk.log_capacity; size += kMiB) {
     Write({kMiB + (size % (5 * kMiB)), kMiB}, 'b');
   }
-  ASSERT_TRUE(GetStoredHome(2).bypassed_watermark);
+  ASSERT_TRUE(GetStoredHome(2).IsPartial());
   std::vector<PendingCall<ReadVolumeResponse>> reads;
   for (int count = 0; count < 100; ++count) {
     reads.push_back(Send(ReadVolumeRequest{.range = kBlock}));

@@ -8,15 +8,13 @@
 namespace spindown::manager {
 namespace {
 
-void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index,
-                     Version version = {}) {
+void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index) {
   if (source.home != 0 && !plan.empty() && plan.back().source == source &&
       plan.back().data.empty() && plan.back().max_version == kLatestVersion &&
       plan.back().range.end() == range.offset) {
     plan.back().range.length += range.length;
-    plan.back().version = std::max(plan.back().version, version);
   } else {
-    plan.push_back({.range = range, .source = source, .log_index = log_index, .version = version});
+    plan.push_back({.range = range, .source = source, .log_index = log_index});
   }
 }
 
@@ -90,7 +88,7 @@ void ReadPlanner::PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) c
   if (clipped.length == 0) return append_zeros_until(range.end());
   for (const ByteRange allocated : copies_.runs.allocation().FindAllocated(clipped)) {
     append_zeros_until(allocated.offset);
-    AppendDiskPiece(plan, allocated, SelectSource(run, Version{}, 0, allocated.length), 0);
+    PlanDiskPieces(run, allocated, {}, plan);
     offset = allocated.end();
   }
   append_zeros_until(range.end());
@@ -102,19 +100,25 @@ void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& pla
   } else if (auto data = copies_.write_buffer.Read(entry.version, entry.range())) {
     plan.push_back({.range = entry.range(), .data = *std::move(data)});
   } else {
-    AppendDiskPiece(plan, entry.range(),
-                    SelectSource(run, entry.version, entry.stream, entry.length), entry.index,
-                    entry.version);
+    PlanDiskPieces(run, entry.range(), entry, plan);
   }
 }
 
-Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
-                                 uint64_t length) const {
+void ReadPlanner::PlanDiskPieces(Run& run, ByteRange range, const Redirect& entry,
+                                 ReadPlan& plan) const {
+  run.VisitUniformParts(range, [&](ByteRange part) {
+    AppendDiskPiece(plan, part, SelectSource(run, part, entry.version, entry.stream), entry.index);
+  });
+}
+
+Source ReadPlanner::SelectSource(Run& run, ByteRange range, Version version,
+                                 StreamId stream) const {
   Source best;
   SourceCost best_cost;
   const auto consider_source = [&](const Source& source) {
     const IoTuning& tuning = copies_.volume.host().GetTuning(*source.disk);
-    const uint32_t step = length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
+    const uint32_t step =
+        range.length > tuning.max_cached_request_size ? 1 : tuning.read_balancing_step;
     // A logger reads and verifies whole blocks, which makes even short reads worth spreading.
     const SourceCost cost =
         GetSourceCost(RankSource(source), *source.disk, source.home != 0 ? step : 1);
@@ -124,8 +128,7 @@ Source ReadPlanner::SelectSource(Run& run, Version version, StreamId stream,
     }
   };
   for (const Home& home : run.homes()) {
-    const bool is_allowed = home.id == replacement_.home && home.replacement;
-    if ((is_allowed || (home.is_readable && !home.IsOutdated())) && home.watermark >= version) {
+    if (home.watermark >= version && home.CanSupply(range)) {
       consider_source({.disk = home.status, .run = &run, .home = home.id});
     }
   }
@@ -141,10 +144,8 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   if (source.disk == nullptr || source.disk->is_removed) return SourceRank::kDestroyed;
   const DiskStatus& disk = *source.disk;
   if (!disk.IsAvailable()) return RankUnavailableDisk(disk.power_state);
-  if (replacement_.home != 0 && source.home == replacement_.home &&
-      disk.boot_id != replacement_.boot_id) {
-    return SourceRank::kFailed;
-  }
+  const Home* const home = source.home == 0 ? nullptr : source.run->FindHome(source.home);
+  if (home != nullptr && home->AwaitsListing()) return SourceRank::kFailed;
   const TimePoint now = copies_.volume.clock().GetTime();
   const bool is_log = source.home == 0;
   if (now < disk.unreachable_until) return SourceRank::kUnreachable;
@@ -158,9 +159,10 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   if (is_log) return SourceRank::kSpinningLog;
   const bool is_client_read = priority_ == IoPriority::kClientRead;
   if (!is_client_read && !disk.AllowsBackgroundIo()) return SourceRank::kIdleHome;
-  const Home* const home = source.run->FindHome(source.home);
   if (home != nullptr && home->is_damaged) return SourceRank::kDamagedHome;
-  if (copies_.runs.bottleneck_disk() == disk.id) return SourceRank::kBottleneckHome;
+  if (copies_.runs.bottleneck_disk() == disk.id || (home != nullptr && !home->is_readable)) {
+    return SourceRank::kBottleneckHome;
+  }
   return is_client_read && disk.view.is_read_preferred ? SourceRank::kPreferredHome
                                                        : SourceRank::kSpinningHome;
 }

@@ -30,16 +30,11 @@ struct Source {
   bool operator==(const Source&) const = default;
 };
 
-struct ReplacementSource {
-  HomeId home = 0;
-  BootId boot_id = 0;
-};
-
 // From best to worst.
 enum class SourceRank : uint8_t {
   kPreferredHome,
   kSpinningHome,
-  kBottleneckHome,  // See RunTable::bottleneck_disk.
+  kBottleneckHome,  // See RunTable::bottleneck_disk. Or it is partial, and busy with its copy.
   kDamagedHome,     // It spins, but a read may fail its checksum and need another source.
   kSpinningLog,
   kIdleHome,  // It spins, but a background read would keep it from spinning down.
@@ -62,7 +57,6 @@ struct ReadPiece {
   uint64_t log_index = 0;
   Payload data;
   Version max_version = kLatestVersion;  // See PlanRange.
-  Version version;                       // The highest of its entries in the redirect map, or 0.
 };
 
 using ReadPlan = absl::InlinedVector<ReadPiece, 1>;
@@ -74,29 +68,27 @@ class ReadPlanner {
       : copies_(copies), priority_(priority) {}
 
   // Appends pieces that cover `range` in offset order. Unallocated, zeroed and buffered parts get
-  // their data at once. A piece has no source if each readable home and log is destroyed or
+  // their data at once. A piece has no source if each holder and log is destroyed or
   // excluded. It ignores the records above `max_version`, but a home may have them.
   void PlanRange(ByteRange range, ReadPlan& plan, Version max_version = kLatestVersion) const;
   // Likewise for a current entry of `run` that overlaps no lost range.
   void PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& plan) const;
   SourceRank RankSource(const Source& source) const;
 
-  // Requires that all planned ranges are valid in this replacement, in the given boot of its node.
-  void AllowReplacement(ReplacementSource replacement) { replacement_ = replacement; }
-  ReplacementSource replacement() const { return replacement_; }
   void ExcludeSource(const Source& source) { excluded_sources_.push_back(source); }
   bool HasExcludedSource() const { return !excluded_sources_.empty(); }
 
  private:
   void PlanPieces(ByteRange range, ReadPlan& plan, Version max_version) const;
   void PlanUnloggedRange(Run& run, ByteRange range, ReadPlan& plan) const;
-  // Considers the readable homes whose watermark has reached `version`, and the members of
-  // `stream` unless it is 0.
-  Source SelectSource(Run& run, Version version, StreamId stream, uint64_t length) const;
+  // Considers the holders whose watermark has reached the version of `entry`, and the members of
+  // its stream unless that is 0.
+  void PlanDiskPieces(Run& run, ByteRange range, const Redirect& entry, ReadPlan& plan) const;
+  // Requires that all sectors of `range` have the same sources.
+  Source SelectSource(Run& run, ByteRange range, Version version, StreamId stream) const;
 
   const VolumeCopies& copies_;
   IoPriority priority_;
-  ReplacementSource replacement_;
   std::vector<Source> excluded_sources_;
 };
 

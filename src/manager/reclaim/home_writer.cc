@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "manager/read/incomplete_home_reader.h"
 #include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
-#include "manager/state/state_committer.h"
 
 namespace spindown::manager {
 namespace {
@@ -19,38 +17,14 @@ constexpr int kMaxAttemptCount = 3;
 constexpr int kMaxRefusalCount = 60;
 constexpr Duration kRefusalDelay = 500ms;  // Model time.
 constexpr uint64_t kLossSearchSize = 4 * kMiB;
-// Bounds the size of the VolumeState. Later writes can split a unit into 64 ranges.
-constexpr size_t kMaxAbsentUnitCount = 512;
 
-size_t CountAbsentUnits(const RunTable& runs, uint64_t unit_size) {
-  size_t count = 0;
-  for (const Run& run : runs) {
-    for (const Home& home : run.homes()) {
-      std::vector<ByteRange> units;
-      for (const ByteRange range : home.FindAbsentRanges(run.range())) {
-        AppendMerged(units, AlignOutward(range, unit_size));
-      }
-      for (const ByteRange range : units) count += range.length / unit_size;
-    }
-  }
-  return count;
-}
-
-std::vector<HomeId> ListReadableHomes(const Run& run) {
+// Requires that all sectors of `range` have the same sources.
+std::vector<HomeId> ListSourceHomes(const Run& run, ByteRange range) {
   std::vector<HomeId> ids;
   for (const Home& home : run.homes()) {
-    if (home.is_readable && !home.status->is_removed) ids.push_back(home.id);
+    if (home.CanSupply(range) && !home.status->is_removed) ids.push_back(home.id);
   }
   return ids;
-}
-
-bool IsReachableSource(const Home& home, TimePoint now) {
-  return home.is_readable && !home.IsOutdated() && home.status->IsAvailable() &&
-         now >= home.status->unreachable_until;
-}
-
-std::unexpected<Error> MakeInvalidatedError(HomeId home_id) {
-  return MakeError(ErrorCode::kConflict, "home {} is no longer a replacement", home_id);
 }
 
 // Returns the part of `range` before its first entry in the redirect map.
@@ -64,10 +38,6 @@ ByteRange GetUnloggedPrefix(const Run& run, ByteRange range) {
 }
 
 }  // namespace
-
-ByteRange GetListWindow(const Run& run, uint64_t offset) {
-  return IntersectRanges(run.range(), AlignOutward({offset, 1}, ListHomeDataRequest::kMaxLength));
-}
 
 void HomeBatch::AddRange(ByteRange range) {
   AppendMerged(data_ranges_, range);
@@ -108,28 +78,14 @@ HomeWriter::HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPrior
       disk_(*home.status),
       boot_id_(disk_.boot_id),
       reference_(run.MakeReference(home)),
-      priority_(priority),
-      start_version_(runs_.committed_version()) {
+      priority_(priority) {
   SPINDOWN_CHECK(!home.has_writer);
   home.has_writer = true;
 }
 
-Task<Result<ValidRanges>> HomeWriter::ListValidRanges(ByteRange window) {
-  const ListHomeDataRequest request{.home = reference_, .range = window};
-  auto response = co_await volume_.CallNode(disk_, boot_id_, request, GetTimeout());
-  if (!response) {
-    runs_.HandleHomeError(run_, home_id_, response.error());
-    co_return ForwardError(response);
-  }
-  const std::optional<Replacement>& replacement = GetHome().replacement;
-  if (!replacement) co_return MakeInvalidatedError(home_id_);
-  if (response->unit_size == 0 ||
-      volume_.host().config.disk.extent_size % response->unit_size != 0) {
-    co_return MakeError(ErrorCode::kUnsupportedVersion,
-                        "unit_size={} does not divide disk.extent_size", response->unit_size);
-  }
-  unit_size_ = response->unit_size;
-  co_return ValidRanges(*replacement, window, *response);
+HomeWriter::~HomeWriter() {
+  GetHome().has_writer = false;
+  run_.UnpinRanges(GetHome());
 }
 
 Task<Result<uint64_t>> HomeWriter::SkipUnwrittenSpace(uint64_t offset) {
@@ -152,69 +108,17 @@ Task<Result<>> HomeWriter::AddDamagedSectors(ByteRange range, HomeBatch& batch) 
     runs_.HandleHomeError(run_, home_id_, response.error());
     co_return ForwardError(response);
   }
-  for (const ByteRange damaged : response->damaged_ranges) {
-    batch.AddRange(damaged);
-    runs_.RecordDamage(damaged);
-  }
+  for (const ByteRange damaged : response->damaged_ranges) batch.AddRange(damaged);
   co_return {};
-}
-
-// The redirect map has every version that a readable home lacks.
-Task<std::vector<ByteRange>> HomeWriter::FindRangesToCopy(ByteRange range) {
-  RangeSet needed_ranges;
-  for (const ByteRange absent : GetHome().FindAbsentRanges(range)) needed_ranges.Insert(absent);
-  if (runs_.allocation().FindAllocated(range).empty()) co_return needed_ranges.ranges();
-  std::vector<ByteRange> written_ranges = co_await ListWrittenRanges(range);
-  run_.redirects().VisitRange(range, [&](const Redirect& entry) {
-    if (!entry.is_zero) written_ranges.push_back(IntersectRanges(entry.range(), range));
-    return true;
-  });
-  std::ranges::sort(written_ranges);
-  uint64_t offset = range.offset;
-  for (const ByteRange written : written_ranges) {
-    if (written.end() <= offset) continue;
-    const ByteRange remainder = MakeRange(std::max(offset, written.offset), written.end());
-    for (const ByteRange part : runs_.allocation().FindAllocated(remainder)) {
-      needed_ranges.Insert(part);
-    }
-    offset = written.end();
-  }
-  co_return needed_ranges.ranges();
-}
-
-void HomeWriter::CountCopiedRange(ByteRange range) {
-  for (const ByteRange part : runs_.allocation().FindAllocated(range)) {
-    GetHome().copied_size += part.length;
-  }
-}
-
-Task<std::vector<ByteRange>> HomeWriter::ListWrittenRanges(ByteRange range) {
-  std::vector<HomeId> source_ids;
-  for (const Home& home : run_.homes()) {
-    source_ids.insert(home.status->IsSpinning() ? source_ids.begin() : source_ids.end(), home.id);
-  }
-  for (const HomeId source_id : source_ids) {
-    const Home* const source = run_.FindHome(source_id);
-    if (source == nullptr || !IsReachableSource(*source, volume_.clock().GetTime())) continue;
-    DiskStatus& disk = *source->status;
-    const ListHomeDataRequest request{.home = run_.MakeReference(*source), .range = range};
-    const auto call = volume_.CallNode(disk, disk.boot_id, request, GetTimeout());
-    while (!call.is_ready() && disk.IsAvailable()) {
-      co_await volume_.clock().WaitFor(call.completed(), kTargetPollInterval);
-    }
-    if (!call.is_ready()) continue;
-    Result<ListHomeDataResponse> response = co_await call;
-    if (response) co_return std::move(response->written_ranges);
-    runs_.HandleHomeError(run_, source_id, response.error());
-  }
-  co_return std::vector{range};
 }
 
 CallTimeout HomeWriter::GetTimeout() const {
   return MakeSilenceTimeout(kBaseTimeout + volume_.host().ToRealDuration(kMaxSpinUpWait));
 }
 
-Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark) {
+Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark,
+                                          bool completes_home) {
+  completes_home_ = completes_home;
   const Result<> sent = co_await SendBatch(std::move(batch), new_watermark);
   if (!sent) co_return sent;
   co_return co_await AwaitSentBatch();
@@ -222,14 +126,11 @@ Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark
 
 Task<Result<>> HomeWriter::AwaitSentBatch() {
   if (!call_) co_return {};
-  const Result<> written = co_await AwaitResponse();
-  has_failed_write_ = !written;
-  co_return written;
+  co_return co_await AwaitResponse();
 }
 
 Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
-                                       std::span<const ByteRange> zero_ranges,
-                                       DamageHandling damage_handling) {
+                                       std::span<const ByteRange> zero_ranges) {
   const BatchLimits limits = volume_.host().GetTuning(disk_).background_batch;
   HomeBatch batch(limits);
   batch.zero_ranges_.assign(zero_ranges.begin(), zero_ranges.end());
@@ -239,7 +140,7 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
       const ByteRange part = GetAlignedPrefix(MakeRange(offset, range.end()), limits.data_size);
       offset = part.end();
       batch.AddRange(part);
-      batch.damage_handling_ = damage_handling;
+      batch.may_omit_ranges_ = true;
       if (!batch.IsFull()) continue;
       const Result<> sent = co_await WriteBatch(std::exchange(batch, HomeBatch(limits)));
       if (!sent) co_return sent;
@@ -247,25 +148,6 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
   }
   if (batch.IsEmpty()) co_return {};
   co_return co_await WriteBatch(std::move(batch));
-}
-
-Task<Result<>> HomeWriter::CompleteHome(Version new_watermark) {
-  // A retry of the request in flight must not complete the home.
-  if (const Result<> written = co_await AwaitSentBatch(); !written) co_return written;
-  for (const ByteRange absent : GetHome().FindAbsentRanges(run_.range())) {
-    if (!copied_ranges_.Contains(absent)) omitted_range_ = omitted_range_.value_or(absent);
-  }
-  if (const std::optional<ByteRange> omitted = omitted_range_) {
-    const Result<> written = co_await WriteLastBatch(HomeBatch(), {});
-    if (!written) co_return written;
-    co_return MakeError(
-        ErrorCode::kUnavailable,
-        "offset={} length={} is damaged, and its other copies are unreachable until "
-        "their node or disk returns or is removed with --destroyed",
-        omitted->offset, omitted->length);
-  }
-  completes_home_ = true;
-  co_return co_await WriteLastBatch(HomeBatch(), new_watermark);
 }
 
 Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
@@ -285,22 +167,11 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::PrepareBatch(
     HomeBatch& batch, std::optional<Version> new_watermark) {
   if (!batch.pieces_.empty()) co_return batch.pieces_;
   Result<std::vector<WritePiece>> pieces = co_await ReadBatch(batch);
-  if (pieces && PadsUnstoredLoss(batch)) co_await copies_.committer.CommitAndReplicate();
   if (!pieces || copies_.preserver == nullptr) co_return pieces;
   const Result<> preserved = co_await copies_.preserver->PreserveRange(
       run_, new_watermark > Version{} ? run_.range() : batch.GetSpan(), priority_);
   if (!preserved) co_return ForwardError(preserved);
   co_return pieces;
-}
-
-bool HomeWriter::PadsUnstoredLoss(const HomeBatch& batch) const {
-  const RangeSet::Ranges lost_ranges = runs_.lost_ranges().FindPresent(batch.GetSpan());
-  if (!is_replacement() || lost_ranges.empty()) return false;
-  const RangeSet stored_ranges(copies_.committer.stored_state().lost_ranges);
-  return std::ranges::any_of(lost_ranges, [&](ByteRange range) {
-    return (unit_size_ == 0 || AlignOutward(range, unit_size_) != range) &&
-           !stored_ranges.Contains(range);
-  });
 }
 
 Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
@@ -315,9 +186,9 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
       pieces.insert(pieces.end(), zero_fill.begin(), zero_fill.end());
       co_return pieces;
     }
-    if (batch.damage_handling_ != DamageHandling::kFail &&
+    if (batch.may_omit_ranges_ &&
         (HasError(read, ErrorCode::kUnavailable) || run_.HasOutdatedHome()) &&
-        co_await OmitDamagedUnits(batch)) {
+        co_await OmitUnreadableRanges(batch)) {
       suspected_range.reset();
       continue;
     }
@@ -330,8 +201,8 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
         const auto status = co_await copies_.preserver->PreserveRange(run_, *lost_range, priority_);
         if (!status) co_return ForwardError(status);
       }
-      const bool may_have_copy =
-          !ListReadableHomes(run_).empty() || GetUnloggedPrefix(run_, *lost_range) != *lost_range;
+      const bool may_have_copy = !ListSourceHomes(run_, *lost_range).empty() ||
+                                 GetUnloggedPrefix(run_, *lost_range) != *lost_range;
       if (may_have_copy) co_await volume_.clock().SleepFor(kLossConfirmationDelay);
       co_await Yield();
       continue;
@@ -341,83 +212,48 @@ Task<Result<std::vector<WritePiece>>> HomeWriter::ReadBatch(HomeBatch& batch) {
   }
 }
 
-Task<bool> HomeWriter::OmitDamagedUnits(HomeBatch& batch) {
-  const auto source = std::ranges::find_if(run_.homes(), [&](const Home& home) {
-    return IsReachableSource(home, volume_.clock().GetTime()) && !home.IsVerified();
-  });
-  if (source == run_.homes().end()) co_return false;
-  const HomeReference home = run_.MakeReference(*source);
-  const DiskStatus& disk = *source->status;
-  RangeSet remaining(batch.data_ranges_);
-  RangeSet omitted;
-  // The span of a batch can exceed the maximum length of a request.
-  for (const ByteRange range : batch.data_ranges_) {
-    const FindHomeDamageRequest request{.home = home, .priority = priority_, .range = range};
-    const auto response = co_await volume_.CallNode(disk, disk.boot_id, request, GetTimeout());
-    if (!response) co_return false;
-    for (const ByteRange damaged : response->damaged_ranges) {
-      for (const ByteRange units : remaining.FindPresent(AlignOutward(damaged, unit_size_))) {
-        omitted.Insert(units);
-        runs_.RecordDamage(units);
-      }
-    }
+Task<bool> HomeWriter::OmitUnreadableRanges(HomeBatch& batch) {
+  if (runs_.CountHeldRanges() + omitted_ranges_.ranges().size() >= kMaxHeldRangeCount) {
+    co_return false;
   }
-  if (batch.damage_handling_ == DamageHandling::kMarkAbsent) {
-    omitted = co_await MarkAbsent(std::move(omitted));
-  }
+  const RangeSet batch_ranges(batch.data_ranges_);
+  RangeSet omitted =
+      batch_ranges.Intersect(RangeSet(runs_.allocation().ranges())).Subtract(runs_.lost_ranges());
+  std::vector<std::pair<HomeId, ByteRange>> sources;
   for (const ByteRange range : omitted.ranges()) {
-    remaining.Erase(range);
-    omitted_range_ = omitted_range_.value_or(range);
-  }
-  batch.data_ranges_ = remaining.ranges();
-  co_return !omitted.ranges().empty();
-}
-
-Task<RangeSet> HomeWriter::MarkAbsent(RangeSet ranges) {
-  for (const ByteRange range : std::vector(ranges.ranges())) {
-    run_.redirects().VisitRange(range, [&](const Redirect& entry) {
-      ranges.Erase(entry.range());
-      return true;
+    run_.VisitUniformParts(range, [&](ByteRange part) {
+      for (const HomeId id : ListSourceHomes(run_, part)) sources.emplace_back(id, part);
     });
   }
-  std::optional<Replacement>& replacement = GetHome().replacement;
-  if (!replacement || ranges.ranges().empty() ||
-      CountAbsentUnits(runs_, unit_size_) >= kMaxAbsentUnitCount) {
-    co_return RangeSet();
-  }
-  RangeSet absent_ranges(replacement->absent_ranges);
-  for (const ByteRange range : ranges.ranges()) absent_ranges.Insert(range);
-  replacement->absent_ranges = absent_ranges.ranges();
-  volume_.RecordProbe("manager.absent_sectors_marked");
-  co_await copies_.committer.CommitAndReplicate();  // The disk pads the units with zeros.
-  co_return ranges;
-}
-
-void HomeWriter::RecordFilledRanges() {
-  std::optional<Replacement>& replacement = GetHome().replacement;
-  if (!replacement || replacement->absent_ranges.empty()) return;
-  RangeSet absent_ranges(replacement->absent_ranges);
-  const bool is_copy = sent_batch_.damage_handling_ == DamageHandling::kOmitUnits;
-  RangeSet& filled_ranges = is_copy ? copied_ranges_ : reclaimed_ranges_;
-  for (const auto* ranges : {&sent_batch_.data_ranges_, &sent_batch_.zero_ranges_}) {
-    for (const ByteRange range : *ranges) {
-      for (const ByteRange part : absent_ranges.FindPresent(range)) filled_ranges.Insert(part);
+  for (const auto& [id, range] : sources) {
+    const Home* const home = run_.FindHome(id);
+    if (home == nullptr || !home->IsReachable(volume_.clock().GetTime())) continue;
+    RangeSet damaged_ranges;
+    if (!home->IsVerified()) {
+      const FindHomeDamageRequest request{
+          .home = run_.MakeReference(*home), .priority = priority_, .range = range};
+      auto response =
+          co_await volume_.CallNode(*home->status, home->status->boot_id, request, GetTimeout());
+      if (!response) continue;
+      damaged_ranges = RangeSet(std::move(response->damaged_ranges));
     }
+    for (const ByteRange intact : damaged_ranges.FindAbsent(range)) omitted.Erase(intact);
   }
-  const auto validate_ranges = [&](RangeSet& ranges) {
-    for (const ByteRange range : ranges.ranges()) absent_ranges.Erase(range);
-    ranges = {};
-  };
-  if (sent_watermark_ > GetHome().watermark) validate_ranges(reclaimed_ranges_);
-  // The disk can have had any watermark up to `start_version_` before the copy.
-  if (sent_watermark_ > start_version_) validate_ranges(copied_ranges_);
-  replacement->absent_ranges = absent_ranges.ranges();
+  run_.redirects().VisitRange(batch.GetSpan(), [&](const Redirect& entry) {
+    omitted.Erase(entry.range());
+    return true;
+  });
+  if (omitted.empty()) co_return false;
+  volume_.RecordProbe("manager.unreadable_range_omitted");
+  batch.data_ranges_ = batch_ranges.Subtract(omitted).ranges();
+  omitted_ranges_ = omitted_ranges_.Unite(omitted);
+  co_return true;
 }
 
 Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
   const ByteRange window = IntersectRanges(run_.range(), {range.offset, kLossSearchSize});
-  ByteRange extended = GetUnloggedPrefix(run_, window);
-  const std::vector<HomeId> home_ids = ListReadableHomes(run_);
+  ByteRange extended = GetUnloggedPrefix(run_, run_.GetUniformPrefix(window));
+  const std::vector<HomeId> home_ids = ListSourceHomes(run_, range);
   if (extended.length <= range.length || home_ids.empty()) co_return range;
   for (const HomeId id : home_ids) {
     const Home& home = *run_.FindHome(id);
@@ -425,22 +261,17 @@ Task<std::optional<ByteRange>> HomeWriter::ExtendLostRange(ByteRange range) {
         .home = run_.MakeReference(home), .priority = priority_, .range = extended};
     const auto response =
         co_await volume_.CallNode(*home.status, home.status->boot_id, request, GetTimeout());
-    if (!response || ListReadableHomes(run_) != home_ids) co_return std::nullopt;
+    if (!response || ListSourceHomes(run_, range) != home_ids) co_return std::nullopt;
     const auto damaged = std::ranges::find_if(
         response->damaged_ranges, [&](ByteRange other) { return other.Contains(range); });
     if (damaged == response->damaged_ranges.end()) co_return std::nullopt;
-    extended = GetUnloggedPrefix(run_, IntersectRanges(extended, *damaged));
+    extended = GetUnloggedPrefix(run_, run_.GetUniformPrefix(IntersectRanges(extended, *damaged)));
     if (extended.length < range.length) co_return std::nullopt;
   }
-  IncompleteHomeReader reader(copies_, extended, Version{}, priority_);
-  if (!co_await reader.ReadRange() || !reader.missing_ranges().Contains(range)) {
-    co_return std::nullopt;
-  }
-  co_return reader.awaited_disk() != nullptr ? range : reader.missing_ranges().ranges().front();
+  co_return extended;
 }
 
 void HomeWriter::PlanBatch(HomeBatch& batch, RangeReader& reader) {
-  reader.AllowReplacement(replacement_);
   if (GetHome().is_readable) reader.AvoidSource({.disk = &disk_, .run = &run_, .home = home_id_});
   const std::vector<Redirect> entries = std::exchange(batch.entries_, {});
   if (!entries.empty() && runs_.lost_ranges().ranges().empty()) {
@@ -488,16 +319,16 @@ Task<Result<>> HomeWriter::AwaitResponse() {
       co_await volume_.clock().WaitFor(call_->completed(), kTargetPollInterval);
     }
     const Result<EmptyResponse> response = co_await *call_;
-    if (IsInvalidated()) co_return MakeInvalidatedError(home_id_);
+    if (!GetHome().HasData()) {
+      co_return MakeError(ErrorCode::kConflict, "home {} has become a placeholder", home_id_);
+    }
     if (response) {
       call_.reset();
       sent_pieces_.clear();
-      RecordFilledRanges();
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
     runs_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
-    if (HasError(response, ErrorCode::kCorrupt)) runs_.InvalidateIncompleteHome(run_, GetHome());
     if (HasError(response, ErrorCode::kLimitExceeded) ||
         (HasError(response, ErrorCode::kConflict) && ++refusal_count < kMaxRefusalCount)) {
       co_await volume_.model_clock().SleepFor(kRefusalDelay);

@@ -5,17 +5,8 @@
 #include <vector>
 
 #include "manager/read/range_reader.h"
-#include "manager/state/valid_ranges.h"
 
 namespace spindown::manager {
-
-// For the damaged sectors of a source whose other copies are unreachable.
-enum class DamageHandling : uint8_t {
-  kFail,
-  kOmitUnits,  // Requires ranges from ValidRanges::FindMissingUnits.
-  // Adds the unlogged ones to Replacement::absent_ranges. Requires that those are not valid.
-  kMarkAbsent,
-};
 
 // The contents of one WriteHomeRequest: either ranges, or entries of the redirect map.
 class HomeBatch {
@@ -51,13 +42,10 @@ class HomeBatch {
   std::vector<ByteRange> zero_ranges_;
   std::vector<WritePiece> pieces_;
   RangeSet fillable_ranges_;
-  DamageHandling damage_handling_ = DamageHandling::kFail;
+  bool may_omit_ranges_ = false;
   std::vector<Redirect> entries_;  // If not empty, they spare the lookup of `data_ranges_`.
   uint64_t data_size_ = 0;
 };
-
-// Returns the part of `run` around `offset` that one ListHomeDataRequest covers.
-ByteRange GetListWindow(const Run& run, uint64_t offset);
 
 // Copies the current contents of ranges to one home, reading each batch while the previous one is
 // written. It is the home's only writer while it exists. All of its requests name one boot of the
@@ -69,7 +57,7 @@ class HomeWriter {
   HomeWriter(const VolumeCopies& copies, Run& run, Home& home, IoPriority priority);
   HomeWriter(const HomeWriter&) = delete;
   HomeWriter& operator=(const HomeWriter&) = delete;
-  ~HomeWriter() { GetHome().has_writer = false; }
+  ~HomeWriter();
 
   // A home with a writer is never dropped.
   Home& GetHome() const { return *run_.FindHome(home_id_); }
@@ -77,66 +65,40 @@ class HomeWriter {
   // As of the construction.
   BootId boot_id() const { return boot_id_; }
   const HomeReference& reference() const { return reference_; }
-  bool is_replacement() const { return reference_.is_replacement; }
-  bool has_failed_write() const { return has_failed_write_; }
   CallTimeout GetTimeout() const;
-  // True if the home was a replacement and has been given up.
-  bool IsInvalidated() const { return reference_.is_replacement && !GetHome().replacement; }
   bool IsTargetLost() const { return !disk_.IsAvailable() || disk_.boot_id != boot_id_; }
-  // The first range that WriteRanges has omitted.
-  std::optional<ByteRange> omitted_range() const { return omitted_range_; }
+  // What WriteRanges has omitted. It can grow while a batch is in flight.
+  const RangeSet& omitted_ranges() const { return omitted_ranges_; }
+  IoPriority priority() const { return priority_; }
   void set_priority(IoPriority priority) { priority_ = priority; }
-  // Also reads from the home of `replacement`. Requires that all written ranges are valid there.
-  void AllowSource(const HomeWriter& replacement) {
-    replacement_ = {replacement.home_id_, replacement.boot_id_};
-  }
 
-  // Requires a replacement, and that no batch within `window` is in flight.
-  Task<Result<ValidRanges>> ListValidRanges(ByteRange window);
   // Returns an offset of the run, or its end, such that the home has no data from `offset` up to
   // it.
   Task<Result<uint64_t>> SkipUnwrittenSpace(uint64_t offset);
   // Adds the sectors of `range` that fail their checksum in the home to `batch`.
   Task<Result<>> AddDamagedSectors(ByteRange range, HomeBatch& batch);
-  // Returns the parts of `range` that a copy of the run needs, in offset order. The others have
-  // held only zeros since the home was added. `range` is at most ListHomeDataRequest::kMaxLength
-  // long.
-  Task<std::vector<ByteRange>> FindRangesToCopy(ByteRange range);
-  // Adds the allocated parts of `range` to Home::copied_size.
-  void CountCopiedRange(ByteRange range);
 
-  // Completes when `batch` is sent. Once has_failed_write(), no other call is allowed.
+  // Completes when `batch` is sent. After a failure, no other call is allowed.
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
   // Completes when no batch is in flight.
   Task<Result<>> AwaitSentBatch();
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
-  Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark);
+  // `completes_home` requires that no batch is in flight.
+  Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark,
+                                bool completes_home = false);
   // Like WriteBatch, for any number of batches. Both lists are sorted, and all ranges are disjoint.
+  // It omits the sectors whose intact copies are all unreachable.
   Task<Result<>> WriteRanges(std::span<const ByteRange> data_ranges,
-                             std::span<const ByteRange> zero_ranges,
-                             DamageHandling damage_handling = DamageHandling::kFail);
-  // Like WriteLastBatch, at the end of a copy. Fails with kUnavailable if a range is omitted or
-  // absent.
-  Task<Result<>> CompleteHome(Version new_watermark);
+                             std::span<const ByteRange> zero_ranges);
 
  private:
-  // Asks a readable home. If none answers, the result is all of `range`.
-  Task<std::vector<ByteRange>> ListWrittenRanges(ByteRange range);
   Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
   // Reads `batch`, and preserves what it would take from a snapshot.
   Task<Result<std::vector<WritePiece>>> PrepareBatch(HomeBatch& batch,
                                                      std::optional<Version> new_watermark);
-  // True if a replacement would pad a valid unit with zeros for sectors whose loss is not stored.
-  bool PadsUnstoredLoss(const HomeBatch& batch) const;
   Task<Result<std::vector<WritePiece>>> ReadBatch(HomeBatch& batch);
-  // Removes the units that are damaged in a reachable home. Returns false if it finds none.
-  Task<bool> OmitDamagedUnits(HomeBatch& batch);
-  // Stores the unlogged parts of `ranges` as absent, and returns them. Returns none if too many
-  // are.
-  Task<RangeSet> MarkAbsent(RangeSet ranges);
-  // Called for each acknowledged batch. Its absent ranges become valid with a higher watermark or
-  // the completion of the home, because only those reveal a rollback to the padded units.
-  void RecordFilledRanges();
+  // Removes the unlogged sectors that no reachable home has intact. Returns false if it finds none.
+  Task<bool> OmitUnreadableRanges(HomeBatch& batch);
   // Extends `range`, which has no intact copy, over the following sectors that have none
   // either. Returns nothing if the loss of `range` is no longer certain.
   Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
@@ -154,15 +116,8 @@ class HomeWriter {
   BootId boot_id_;
   HomeReference reference_;
   IoPriority priority_;
-  Version start_version_;
-  ReplacementSource replacement_;
-  uint64_t unit_size_ = 0;  // From the last ListValidRanges.
-  std::optional<ByteRange> omitted_range_;
-  // Written by a pass or by the copy, but still absent.
-  RangeSet reclaimed_ranges_;
-  RangeSet copied_ranges_;
+  RangeSet omitted_ranges_;
   bool completes_home_ = false;
-  bool has_failed_write_ = false;
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};
   // The request in flight.
   HomeBatch sent_batch_;

@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <set>
 #include <utility>
 
-#include "manager/reclaim/replacement_pass.h"
 #include "manager/repair/home_repair.h"
+#include "manager/repair/range_copier.h"
 #include "manager/state/byte_ranges.h"
 
 namespace spindown::manager {
@@ -37,7 +36,10 @@ constexpr Duration kMaxSweepTime = 2min;
 constexpr Duration kMinPartialPassTime = 5s;
 constexpr Duration kMaxPartialPassTime = 1min;
 constexpr uint64_t kMinSlowPassEntryCount = 8;
-constexpr int kPassOverrunFactor = 2;        // A pass may take this multiple of its planned time.
+constexpr int kPassOverrunFactor = 2;  // A pass may take this multiple of its planned time.
+// Of the copy within one pass, in model time. The end of a pass costs the target a few rotations.
+constexpr Duration kCopyTime = 5s;
+constexpr Duration kUrgentCopyTime = 1s;
 constexpr Duration kMaxQueuePenalty = 5min;  // Model time.
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
@@ -45,23 +47,6 @@ constexpr Duration kMaxQueuePenalty = 5min;  // Model time.
 Duration GetFirstLazyAge(const VolumeContext& volume) {
   const double phase = std::fmod((volume.id() - 1) * std::numbers::phi, 1);
   return FromSeconds(ToSeconds(volume.config().lazy_reclaim_age) * (1 - phase));
-}
-
-// Returns the lowest watermark of the other homes. If they are too few copies of their records,
-// returns that of `new_home`, which then keeps the records in two logs.
-Version GetRedundantVersion(const FailureDomainMap& domains, const Run& run, const Home& new_home) {
-  Version version{UINT64_MAX};
-  std::set<NodeId> nodes;
-  for (const Home& home : run.homes()) {
-    if (home.id == new_home.id) continue;
-    if (!home.IsVerified() || home.is_leaving || home.status->IsLost()) return new_home.watermark;
-    version = std::min(version, home.watermark);
-    nodes.insert(home.disk.node);
-  }
-  const bool is_redundant =
-      nodes.size() >= 2 &&
-      (domains.SpansTwoDomains(nodes) || !domains.AreSeparate(*nodes.begin(), new_home.disk.node));
-  return is_redundant ? version : new_home.watermark;
 }
 
 }  // namespace
@@ -156,16 +141,17 @@ Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
 }
 
 bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
-  return home.watermark < run.urgent_version || pressure_.IsReclaimForced(run, home) ||
-         pressure_.GetPacingLevel() > 0;
+  return run.LacksVersion(home, run.urgent_version) || pressure_.IsReclaimForced(run, home) ||
+         pressure_.GetPacingLevel() > 0 || (!home.is_readable && releaser_.IsForced(run));
 }
 
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
+  if (releaser_.NeedsGain(run, home)) return true;
   if (!run.HasPendingData(home)) return false;
   if (pressure_.IsReclaimForced(run, home) || pressure_.GetPacingLevel() > 0) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
-  return home.watermark < run.urgent_version ||
+  return run.LacksVersion(home, run.urgent_version) ||
          home.pending_after < std::max(lazy_version_, write_buffer_.flush_version()) ||
          (mode == ReclaimMode::kEager &&
           volume_.model_clock().GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
@@ -258,15 +244,13 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 }
 
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
-  // The pass of a replacement reads a whole unit for an entry, and cannot be interrupted.
-  if (!pressure_.IsSpaceNeeded() && !home.replacement) return runs_.committed_version();
+  if (!pressure_.IsSpaceNeeded()) return runs_.committed_version();
   const uint64_t size_bound =
       std::min(volume_.host().cluster.min_log_capacity(), volume_.config().max_offloaded_size);
-  const uint64_t min_size = pressure_.IsSpaceNeeded()
-                                ? std::min(kMinPassSize, size_bound / kMinPassesPerBound)
-                                : UINT64_MAX;
+  const uint64_t min_size = std::min(kMinPassSize, size_bound / kMinPassesPerBound);
   const auto limit = max_pass_entry_counts_.find(home.disk);
-  const bool must_be_short = home.replacement || pressure_.AreWritesDelayed();
+  // A pass with a copy cannot be interrupted.
+  const bool must_be_short = !home.is_readable || pressure_.AreWritesDelayed();
   const uint64_t max_count = limit == max_pass_entry_counts_.end() ? UINT64_MAX : limit->second;
   const Version version =
       must_be_short
@@ -357,30 +341,35 @@ std::vector<Reclaimer::WrittenPrefix> Reclaimer::TakeWrittenPrefixes(const Home&
   return std::move(entry.mapped().prefixes);
 }
 
-Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
-  const TimePoint start_time = volume_.model_clock().GetTime();
+Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer, uint64_t* copy_offset) {
+  const RangeSet pinned_ranges = releaser_.SelectGain(run, writer.GetHome());
+  const bool has_copy = copy_offset != nullptr || !pinned_ranges.empty();
+  if (!has_copy && !writer.GetHome().is_readable && !run.HasPendingData(writer.GetHome())) {
+    co_return {};
+  }
+  Version version = SelectPassVersion(run, writer.GetHome());
+  if (has_copy) version = std::max(version, run.GetMaxFloor(RangeSet({run.range()})));
+  run.BeginPass(writer.GetHome(), version, volume_.model_clock().GetTime());
   Pass pass{.remaining_range = run.range(),
             .watermark = writer.GetHome().watermark,
-            .new_watermark = SelectPassVersion(run, writer.GetHome()),
+            .new_watermark = writer.GetHome().pass_version,
             .skipped_prefixes = TakeWrittenPrefixes(writer.GetHome()),
-            .deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome())),
             .is_sized_for_pacing = pressure_.IsSpaceNeeded()};
-  run.BeginPass(writer.GetHome(), pass.new_watermark, start_time);
   if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
-  Result<> written;
-  if (writer.GetHome().replacement) {
-    run.redirects().VisitRange(run.range(), [&](const Redirect& entry) {
-      if (pass.CoversEntry(entry)) ++pass.written_entry_count;
-      return true;
-    });
-    written = co_await WriteReplacementPass(copies_, run, writer, pass.new_watermark);
-    MeasureBatch(run, writer.GetHome(),
-                 pressure_.GetCost(pass.written_entry_count, writer.GetHome().pass_size));
-  } else {
-    written = co_await WritePass(run, writer, pass);
+  Result<RangeSet> gained_ranges = RangeSet();
+  if (has_copy) {
+    pass.skipped_prefixes.clear();  // They would not hold for the gained ranges.
+    gained_ranges = co_await CopyRanges(run, writer, pinned_ranges, copy_offset);
+    if (!gained_ranges) co_return ForwardError(gained_ranges);
+    pass.completes_home = writer.GetHome().held_set.Unite(*gained_ranges).Contains(run.range());
   }
+  const TimePoint start_time = volume_.model_clock().GetTime();
+  if (!has_copy) {
+    pass.deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome()));
+  }
+  if (const Result<> written = co_await WritePass(run, writer, pass); !written) co_return written;
   Home& home = writer.GetHome();
-  if (!written || (!home.is_readable && !home.replacement)) co_return written;
+  if (has_copy) home.write_stamp = Version::Make(volume_.epoch(), home.write_sequence);
   AdjustPassSize(home, pass.written_entry_count, volume_.model_clock().GetTime() - start_time);
   std::vector<WrittenPrefix>& prefixes = pass.skipped_prefixes;
   const uint64_t end_offset = pass.is_interrupted ? pass.remaining_range.offset : run.range().end();
@@ -390,34 +379,41 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer) {
   if (pass.is_interrupted) {
     prefixes.push_back({end_offset, pass.new_watermark});
   } else {
-    run.CompletePass(home);
+    run.CompletePass(home, *gained_ranges);
   }
   if (!prefixes.empty()) {
     interrupted_passes_[home.id] = {writer.boot_id(), home.watermark, std::move(prefixes)};
+  }
+  releaser_.ReleaseRanges(run);
+  if (pass.completes_home) {
+    volume_.RecordProbe("manager.home_copied");
+    volume_.conditions_changed().Notify();
   }
   volume_.relog_requested().Notify();
   committer_.ScheduleCommit();
   co_return {};
 }
 
-Task<Result<>> Reclaimer::AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange copied_range) {
-  const FailureDomainMap& domains = volume_.host().cluster.domains();
-  const Version version = GetRedundantVersion(domains, run, writer.GetHome());
-  if (version <= writer.GetHome().watermark || !IsUrgent(run, writer.GetHome())) co_return {};
-  const Version copied_version = writer.GetHome().pass_version;
-  if (version > copied_version) {
-    Pass pass{copied_range, copied_version, version};
-    const Result<> written = co_await WritePass(run, writer, pass);
-    if (!written) co_return written;
+Task<Result<RangeSet>> Reclaimer::CopyRanges(Run& run, HomeWriter& writer,
+                                             const RangeSet& pinned_ranges, uint64_t* copy_offset) {
+  // After a power cut during the copy, no state may list its ranges for the home.
+  if (!writer.GetHome().are_releases_replicated) {
+    co_await committer_.CommitAndReplicate();
+    writer.GetHome().are_releases_replicated = true;
   }
-  Home& home = writer.GetHome();
-  if (GetRedundantVersion(domains, run, home) < version) co_return {};
-  run.BeginPass(home, version, volume_.model_clock().GetTime());
-  run.CompletePass(home);
-  run.BeginPass(home, std::max(version, copied_version), volume_.model_clock().GetTime());
-  volume_.relog_requested().Notify();
-  committer_.ScheduleCommit();
-  co_return {};
+  const bool is_urgent = !pinned_ranges.empty() || IsUrgent(run, writer.GetHome());
+  const auto get_deadline = [&] {
+    return volume_.model_clock().GetTime() + (is_urgent ? kUrgentCopyTime : kCopyTime);
+  };
+  RangeCopier copier(copies_, run, writer);
+  Result<uint64_t> end_offset = co_await copier.CopyRanges(pinned_ranges, get_deadline());
+  if (end_offset && copy_offset != nullptr) {
+    const RangeSet remaining({MakeRange(*copy_offset, run.range().end())});
+    end_offset = co_await copier.CopyRanges(remaining, get_deadline());
+    if (end_offset) *copy_offset = *end_offset;
+  }
+  if (!end_offset) co_return ForwardError(end_offset);
+  co_return co_await copier.Finish();
 }
 
 bool Reclaimer::Pass::CoversEntry(const Redirect& entry) const {
@@ -440,20 +436,25 @@ BatchLimits Reclaimer::SelectBatchLimits(const Home& home) const {
 }
 
 void Reclaimer::MeasureBatch(const Run& run, const Home& home, double cost) {
-  if (home.watermark > run.min_watermark()) return;
-  const auto count = std::ranges::count(run.homes(), home.watermark, &Home::watermark);
+  int count = 0;
+  for (const Home& other : run.homes()) {
+    if (other.id != home.id &&
+        (!other.TakesReclaim() || other.status->IsLost() || !run.HasPendingData(other))) {
+      continue;
+    }
+    if (other.watermark < home.watermark) return;
+    if (other.watermark == home.watermark) ++count;
+  }
   pressure_.reclaim_meter().AddCost(cost / static_cast<double>(count), volume_.clock().GetTime());
 }
 
 Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pass) {
-  // The disk must not list an incomplete home with a watermark.
-  const Version durable_watermark = writer.GetHome().is_readable ? pass.new_watermark : Version{};
   ByteRange& remaining = pass.remaining_range;
   const auto collect_batch = [&] {
     if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
     HomeBatch batch(SelectBatchLimits(writer.GetHome()));
     const uint64_t previous_count = pass.written_entry_count;
-    run.redirects().VisitRange(remaining, [&](const Redirect& entry) {
+    run.VisitHeldEntries(writer.GetHome(), remaining, [&](const Redirect& entry) {
       if (!pass.CoversEntry(entry)) return true;
       ++pass.written_entry_count;
       batch.AddEntry(entry);
@@ -475,7 +476,12 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pa
     }
     co_await volume_.host().reclaim_rate.WaitUntilReady();
   }
-  co_return co_await writer.WriteLastBatch(std::move(batch), durable_watermark);
+  if (pass.completes_home) {
+    // A retry of the batch in flight must not complete the home.
+    if (const Result<> written = co_await writer.AwaitSentBatch(); !written) co_return written;
+  }
+  co_return co_await writer.WriteLastBatch(std::move(batch), pass.new_watermark,
+                                           pass.completes_home);
 }
 
 }  // namespace spindown::manager

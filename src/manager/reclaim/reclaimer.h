@@ -5,14 +5,15 @@
 #include <vector>
 
 #include "manager/reclaim/home_writer.h"
+#include "manager/repair/range_releaser.h"
 #include "manager/state/state_committer.h"
 #include "manager/write/append_queue.h"
 
 namespace spindown::manager {
 
-// Writes pending data to the readable homes and replacements of a volume, and rewrites damaged
-// ranges. A pass covers the pending data of one home in offset order. Different disks work in
-// parallel.
+// Writes pending data to the homes of a volume, and rewrites damaged ranges. A pass covers the
+// pending data of one home in offset order. Different disks work in parallel. The pass of a partial
+// home also copies ranges that it lacks, first those whose records a failed holder pins.
 //
 // DiskView::reclaim_mode decides when a pass is due. kEager: within seconds. kLazy: when the data
 // is old, or when its memory, its log space or its share of the backlog bound is needed. kNone:
@@ -29,12 +30,10 @@ class Reclaimer {
   // Never completes. Recovery decides when it may start.
   Task<> RunLoop();
 
-  // For a copy, which is the only writer of its home.
-  bool IsPassDue(const Run& run, const Home& home) const;
-  Task<Result<>> RunPass(Run& run, HomeWriter& writer);
-  // For the copy to a home that is no replacement. If the records that only this home pins are
-  // urgent, writes those of `copied_range` to it, and raises its watermark to that of the others.
-  Task<Result<>> AdvanceNewHome(Run& run, HomeWriter& writer, ByteRange copied_range);
+  // With `copy_offset`, it also copies the ranges that the home lacks from there for some seconds,
+  // and advances it. It passes over the ranges that have no reachable source.
+  Task<Result<>> RunPass(Run& run, HomeWriter& writer, uint64_t* copy_offset = nullptr);
+  RangeReleaser& releaser() { return releaser_; }
 
  private:
   enum class UpdateStep : uint8_t { kRepair, kPass, kScan };
@@ -61,6 +60,7 @@ class Reclaimer {
     bool is_sized_for_pacing = false;
     uint64_t written_entry_count = 0;
     bool is_interrupted = false;
+    bool completes_home = false;
 
     bool CoversEntry(const Redirect& entry) const;
   };
@@ -72,6 +72,7 @@ class Reclaimer {
   void DropReclaimedBuffers();
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsUrgent(const Run& run, const Home& home) const;
+  bool IsPassDue(const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
@@ -96,6 +97,9 @@ class Reclaimer {
   // Adds `cost` to the ReclaimMeter if no other home of `run` is further behind than `home`.
   void MeasureBatch(const Run& run, const Home& home, double cost);
   void CommitProgress(const DiskStatus& disk);
+  // Returns the ranges that the home gains with the watermark of its pass.
+  Task<Result<RangeSet>> CopyRanges(Run& run, HomeWriter& writer, const RangeSet& pinned_ranges,
+                                    uint64_t* copy_offset);
   Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Pass& pass);
 
   const VolumeCopies& copies_;
@@ -105,6 +109,7 @@ class Reclaimer {
   WritePressure& pressure_;
   StateCommitter& committer_;
   const AppendQueue& append_queue_;
+  RangeReleaser releaser_{volume_, runs_, pressure_, committer_};
   Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;

@@ -197,7 +197,10 @@ std::vector<Run*> Relogger::RequestReclaim(const Releases& releases) {
   std::vector<Run*> runs_to_relog;
   for (Run& run : runs_) {
     const auto request_reclaim = [&](Version& requested_version) {
-      if (requested_version > run.min_watermark()) return;
+      const auto is_behind = [&](const Home& home) {
+        return run.LacksVersion(home, requested_version);
+      };
+      if (std::ranges::any_of(run.homes(), is_behind)) return;
       requested_version = run.last_version();
       volume_.reclaim_requested().Notify();
     };

@@ -35,7 +35,7 @@ bool AwaitsConsent(const VolumeRecord& record, const Run& run) {
   return NeedsSelection(run) && std::ranges::any_of(run.homes(), [&](const Home& home) {
            const auto has_its_writes = [&](const Home& other) {
              return other.TakesReclaim() && !other.status->is_removed &&
-                    other.watermark >= home.bypassed_watermark.value_or(home.watermark);
+                    other.watermark >= home.watermark;
            };
            return home.IsOutdated() && !home.IsAbandoned(record) &&
                   std::ranges::none_of(run.homes(), has_its_writes);
@@ -73,16 +73,28 @@ Task<bool> ConfirmNewestHomes(VolumeContext& volume, RunTable& runs,
   });
 }
 
+// Two partial homes can differ in the lost records, so the newer one keeps their common ranges.
+void RemoveOverlaps(Run& run) {
+  for (Home& home : run.homes()) {
+    for (const Home& other : run.homes()) {
+      if (home.IsPartial() && other.TakesReclaim() && other.watermark > home.watermark &&
+          other.HasConfirmedWatermark() && !other.status->IsLost()) {
+        run.ReleaseRanges(home, run.GetHeldRanges(other));
+      }
+    }
+  }
+}
+
 void InvalidateOtherHomes(RunTable& runs, Run& run) {
   if (!NeedsSelection(run)) return;
   const Home* const newest = FindNewestHome(runs, run);
   for (Home& home : run.homes()) {
-    home.unchanged_ranges.clear();  // They can include the ranges of the lost records.
     if (newest == nullptr ? home.is_readable && home.IsOutdated()
                           : home.HasData() && &home != newest) {
       runs.InvalidateHome(run, home);
     }
   }
+  if (newest == nullptr) RemoveOverlaps(run);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ struct KeptHome {
 //
 // It keeps the home with the highest watermark, once its disk has confirmed that watermark. It
 // waits for a node that is off, or that may return with a higher watermark. It prefers a home on
-// any other failed node or disk only to a damaged one. A bypassed home and its replacement stay if
+// any other failed node or disk only to a damaged one. Partial homes stay if
 // no readable home is confirmed.
 //
 // An outdated home that had more writes than the others needs a consent of its own. Returns false,

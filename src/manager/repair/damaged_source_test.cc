@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/byte_ranges.h"
 #include "manager/state/run_table.h"
 #include "manager/testing/manager_fixture.h"
@@ -72,7 +70,7 @@ TEST_F(DamagedSourceTest, CopySkipsAUnitWhoseIntactCopyIsOnAFailedNode) {
   EXPECT_EQ(Read({kUnitSize - 512, 1024}) + Read({(2 * kUnitSize) - 512, 1024}), "abbc");
 }
 
-TEST_F(DamagedSourceTest, FailedHomeIsBypassedAndSuppliesTheDamagedUnitAfterItsReturn) {
+TEST_F(DamagedSourceTest, FailedHomeLosesOtherRangesAndSuppliesTheDamagedUnitAfterItsReturn) {
   FailNodeAfterCorruption();
   ReplaceSecondHome();
   ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(1).is_damaged; }));
@@ -92,14 +90,14 @@ TEST_F(DamagedSourceTest, FailedHomeIsBypassedAndSuppliesTheDamagedUnitAfterItsR
   EXPECT_EQ(Read({kUnitSize, 512}) + Read({2 * kMiB, 512}), "be");
 }
 
-TEST_F(DamagedSourceTest, BlockedCopyDoesNotStarveTheSecondReplacement) {
+TEST_F(DamagedSourceTest, BlockedCopyDoesNotStarveTheSecondTarget) {
   FailNodeAfterCorruption();
   record_.runs[0].disks.push_back({6, 0});
   GetView(6).reclaim_mode = ReclaimMode::kEager;
   ReplaceSecondHome();
   world_.RunFor(5min);
   for (const NodeId node : {6, 7}) {
-    ASSERT_TRUE(GetStoredHome(node).replacement);
+    ASSERT_TRUE(GetStoredHome(node).IsPartial());
     EXPECT_TRUE(HasStoredSector(node, 'd'));
   }
 }
@@ -140,23 +138,6 @@ TEST_F(DamagedSourceTest, PartialWriteToTheDamagedUnitIsReclaimedWithADistantWri
   EXPECT_EQ(Read(kBlock) + Read({100 * kMiB, 512}), "aeaaaaaaf");
 }
 
-TEST_F(DamagedSourceTest, UnitIsPaddedOnlyOnceASecondJournalHasItsAbsentSectors) {
-  bool is_journal_available = true;
-  replicate_volume_record_ = [&](VolumeId) -> Task<Result<>> {
-    if (is_journal_available) co_return {};
-    co_return MakeError(ErrorCode::kUnavailable, "no journal");
-  };
-  FailNodeAfterCorruption();
-  ReplaceSecondHome();
-  is_journal_available = false;
-  Write({kUnitSize, kSectorSize}, 'e');
-  world_.RunFor(2min);
-  EXPECT_FALSE(HasStoredSector(7, 'e'));
-  is_journal_available = true;
-  EXPECT_TRUE(WaitUntil([&] { return HasStoredSector(7, 'e'); }, 2min));
-  KillManager();
-}
-
 TEST_F(DamagedSourceTest, WritesToDamagedUnitsDoNotDiscardTheLastCopy) {
   constexpr ByteRange kDamagedRange{4 * kMiB, 200 * kMiB};
   config_.disk.capacity = kGiB;
@@ -181,7 +162,7 @@ TEST_F(DamagedSourceTest, WritesToDamagedUnitsDoNotDiscardTheLastCopy) {
             "abd");
 }
 
-TEST_F(DamagedSourceTest, ReplacementWithTruncatedWritesMarksAdjacentSectorsAsLostAtOnce) {
+TEST_F(DamagedSourceTest, TargetWithTruncatedWritesMarksAdjacentSectorsAsLostAtOnce) {
   StartWithData(kRunSize, 2 * kMiB);
   KillNode(2);
   GetView(2).may_return = true;
@@ -193,9 +174,9 @@ TEST_F(DamagedSourceTest, ReplacementWithTruncatedWritesMarksAdjacentSectorsAsLo
   RemoveNode(2);
   GetView(2).may_return = false;
   ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).is_readable; }, 1min));
-  // Only the replacement has the unit between these ranges.
+  // Only the new home has the extent between these ranges.
   EXPECT_THAT(GetStoredState().lost_ranges,
-              testing::ElementsAre(ByteRange{0, kMiB}, MakeRange(kMiB + kUnitSize, 2 * kMiB)));
+              testing::ElementsAre(ByteRange{0, kMiB}, MakeRange(kMiB + (256 * kKiB), 2 * kMiB)));
   EXPECT_EQ(Read({kMiB, kUnitSize}), std::string(kUnitSize / kSectorSize, 'b'));
 }
 
@@ -204,6 +185,7 @@ class DamagedHomeReadTest : public DamagedSourceTest {
   static constexpr uint64_t kDataSize = 64 * kMiB;
 
   void SetUp() override {
+    config_.disk.capacity = 900 * kGiB;  // It bounds the damaged units that take partial writes.
     StartWithData(2 * kDataSize, kDataSize);
     CorruptAllSectors('a');
     GetView(1).is_read_preferred = true;
@@ -238,14 +220,16 @@ TEST_F(DamagedHomeReadTest, ReadsPreferTheIntactSpinningHome) {
   EXPECT_EQ(CountProbeHits("manager.corrupt_home"), failure_count);
 }
 
-// An expected failure for journal/bug-bad-sector-blocks-repair.md.
-TEST_F(DamagedHomeReadTest, PartialWritesToAnyNumberOfDamagedUnitsAreReclaimed) {
+TEST_F(DamagedHomeReadTest, PartialWritesToAThousandDamagedUnitsAreReclaimed) {
   KillNode(2);
   ReplaceSecondHome();
   for (uint64_t offset = 0; offset < kDataSize; offset += kUnitSize) Write({offset, 4 * kKiB}, 'b');
-  const bool is_reclaimed = WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 10min);
-  ASSERT_GT(CountProbeHits("manager.absent_sectors_marked"), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reclaimed), "is_reclaimed");
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 10min));
+  FailOver();
+  StartNode(2);
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).is_readable; }, 20min));
+  for (const NodeId node : {1, 2}) KillNode(node);
+  EXPECT_EQ(Read({kDataSize - kUnitSize + 3584, 1024}), "ba");
 }
 
 class LostRangeLimitTest : public DamagedSourceTest {

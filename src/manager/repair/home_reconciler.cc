@@ -3,11 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "manager/repair/range_copier.h"
+#include "manager/state/legacy_homes.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown::manager {
@@ -16,6 +17,10 @@ namespace {
 constexpr size_t kMaxCopiesPerVolume = 8;
 constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 1min;
+constexpr Duration kWriterPollInterval = 20ms;
+// Longer than the retry delay of a run, so that a returned home that keeps failing does not prevent
+// the copy to the desired one.
+constexpr Duration kReturnRetryDelay = 2min;
 
 size_t CountReadableCopies(const Run& run) {
   return CountCopies(
@@ -28,13 +33,6 @@ bool IsTrusted(const Home& home) {
          (home.watermark == Version{} || home.verified_boot_id >= home.status->unplanned_boot_id);
 }
 
-bool HasTrustedHomes(const Run& run, std::span<const DiskId> disks) {
-  return std::ranges::all_of(disks, [&](DiskId disk) {
-    const Home* const home = run.FindReadableHome(disk);
-    return home != nullptr && IsTrusted(*home);
-  });
-}
-
 // Removes the homes of `run` that are not being written or dropped, and satisfy `is_obsolete`.
 template <typename Predicate>
 void RemoveHomes(Run& run, Predicate is_obsolete) {
@@ -44,10 +42,26 @@ void RemoveHomes(Run& run, Predicate is_obsolete) {
   }
 }
 
-bool HasReplacementOn(const Run& run, DiskId disk) {
-  return std::ranges::any_of(run.homes(), [&](const Home& home) {
-    return home.disk == disk && home.replacement && !home.bypassed_watermark;
+// Returns the partial home on `disk` that can gain ranges, or null.
+auto* FindTarget(auto& run, DiskId disk) {
+  const auto home = std::ranges::find_if(run.homes(), [&](const Home& candidate) {
+    return candidate.disk == disk && candidate.IsPartial() && !candidate.IsLegacy();
   });
+  return home == run.homes().end() ? nullptr : &*home;
+}
+
+// Afterwards the home is removed, or has no writer until the caller suspends.
+Task<> AwaitIdleHome(Clock& clock, Run& run, HomeId home_id) {
+  Home* home = run.FindHome(home_id);
+  for (; home != nullptr && home->has_writer; home = run.FindHome(home_id)) {
+    home->is_reserved = true;
+    co_await clock.SleepFor(kWriterPollInterval);
+  }
+  if (home != nullptr) home->is_reserved = false;
+}
+
+std::unexpected<Error> MakeChangedHomesError() {
+  return MakeError(ErrorCode::kConflict, "the placement or the homes of the run have changed");
 }
 
 // Returns null unless exactly one home of `run` can be read now.
@@ -70,27 +84,24 @@ Task<> HomeReconciler::RunLoop() {
       is_converged &= runs_[index].homes().size() == volume_.record().runs[index].disks.size();
     }
     is_converged &= !StartCopies();
-    bypass_.StartDueBypasses();
+    reclaimer_.releaser().ReleaseDueRanges();
     dropper_.StartDrops(/*is_copying=*/!active_targets_.empty());
     committer_.CommitChangedHomes();
     co_await (is_converged ? changes.Wait() : changes.WaitFor(kMinRetryDelay));
   }
 }
 
-// Until a home in a second rack replaces it, an unreadable home keeps new writes in a log pair.
-// Only a placement within the rack of the other homes permits a run in that rack alone.
-bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home) const {
+// Until a home in a second rack replaces it, a placeholder keeps new writes in a log pair. Only a
+// placement within the rack of the other homes permits a run in that rack alone.
+bool HomeReconciler::IsNeededForTwoRacks(size_t run_index, const Home& home,
+                                         std::optional<NodeId> target) const {
   const FailureDomainMap& domains = volume_.host().cluster.domains();
-  const std::vector<RunState>& stored_runs = committer_.stored_state().runs;
   std::vector<NodeId> other_nodes;
   for (const Home& other : runs_[run_index].homes()) {
-    // A new home is removed again if the commit that lists it fails.
-    const bool is_stored =
-        run_index < stored_runs.size() &&
-        std::ranges::count(stored_runs[run_index].homes, other.id, &HomeRecord::id) > 0;
-    if (other.id == home.id || other.is_leaving || other.bypassed_watermark || !is_stored) continue;
+    if (other.id == home.id || other.is_leaving || other.held_ranges) continue;
     other_nodes.push_back(other.disk.node);
   }
+  if (target) other_nodes.push_back(*target);
   if (domains.SpansTwoDomains(other_nodes)) return false;
   const auto is_in_second_rack = [&](DiskId disk) {
     return !other_nodes.empty() && domains.AreSeparate(other_nodes.front(), disk.node);
@@ -103,25 +114,53 @@ void HomeReconciler::NormalizeHomes(size_t run_index) {
   Run& run = runs_[run_index];
   for (Home& home : run.homes()) {
     if (home.HasData() && home.status->is_removed) runs_.InvalidateHome(run, home);
-    // This follows an interrupted catch-up.
-    if (home.bypassed_watermark && !home.has_writer) run.BypassHome(home);
+    if (home.AwaitsListing() && home.status->IsAvailable() && !home.IsOutdated() &&
+        listed_homes_.insert(home.id).second) {
+      tasks_.Spawn(ListHome(run, home.id));
+    }
   }
   const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
-  // While a run lacks copies, an unreadable home keeps its new writes in two logs.
   RemoveHomes(run, [&](const Home& home) {
-    if (home.bypassed_watermark &&
-        !HasLaterWrites(run.homes(), home, std::mem_fn(&Home::HasData))) {
-      return home.unchanged_ranges.empty() || run.HasVerifiedHome();
-    }
-    if (home.replacement && runs_.IsDesired(run_index, home)) return false;
-    // Together these are a copy, and possibly the only one in a second rack.
-    if (home.bypassed_watermark || run.HoldsTruncatedWrites(home)) {
-      return HasTrustedHomes(run, disks);
-    }
-    return !home.is_readable && CountCopies(run.homes(), IsTrusted) >= disks.size() &&
+    const bool is_usable = runs_.IsDesired(run_index, home);
+    if (home.is_readable || (is_usable && !home.status->IsLost())) return false;
+    if (home.held_ranges && home.held_set.empty()) return !is_usable;
+    // While a run lacks copies, a placeholder keeps its new writes in two logs.
+    return CountCopies(run.homes(), IsTrusted) >= disks.size() &&
            !IsNeededForTwoRacks(run_index, home);
   });
   run.SortHomes(disks);
+}
+
+Task<> HomeReconciler::ListHome(Run& run, HomeId home_id) {
+  if (!co_await ListLegacyHome(volume_, runs_, run, home_id)) {
+    co_await volume_.clock().SleepFor(kMinRetryDelay);
+  }
+  listed_homes_.erase(home_id);
+  volume_.conditions_changed().Notify();
+}
+
+const Home* HomeReconciler::FindReturnedHome(size_t run_index) const {
+  const Run& run = runs_[run_index];
+  const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
+  uint64_t held_size = run.range().length;
+  for (const DiskId disk : disks) {
+    const Home* const readable = run.FindReadableHome(disk);
+    const Home* const target = readable != nullptr ? readable : FindTarget(run, disk);
+    const bool is_usable = target != nullptr && !target->status->IsLost();
+    held_size = std::min(held_size, is_usable ? run.GetHeldRanges(*target).SumLengths() : 0);
+  }
+  const Home* best = nullptr;
+  for (const Home& home : run.homes()) {
+    if (home.is_readable || !home.TakesReclaim() || !home.status->IsAvailable() ||
+        std::ranges::count(disks, home.disk.node, &DiskId::node) > 0 ||
+        volume_.clock().GetTime() < home.fill_retry_time ||
+        home.held_set.SumLengths() <= held_size) {
+      continue;
+    }
+    best = &home;
+    held_size = home.held_set.SumLengths();
+  }
+  return best;
 }
 
 bool HomeReconciler::HasLostHome(size_t run_index) const {
@@ -132,46 +171,38 @@ bool HomeReconciler::HasLostHome(size_t run_index) const {
 }
 
 bool HomeReconciler::AwaitsReturn(size_t run_index) const {
-  // With a snapshot no home is bypassed, so only the copy can unpin the logs.
-  if (!runs_.snapshot_versions().empty()) return false;
-  // Nor is a replacement.
-  const auto is_lost_replacement = [&](const Home& home) {
-    return runs_[run_index].HoldsTruncatedWrites(home) && home.status->IsLost();
-  };
-  if (std::ranges::any_of(runs_[run_index].homes(), is_lost_replacement) &&
-      pressure_.AreWritesDelayed()) {
-    return false;
-  }
+  const Run& run = runs_[run_index];
+  // A direct write needs every home of the snapshot store.
+  if (run.is_internal() && !runs_.snapshot_versions().empty()) return false;
+  if (runs_.CountHeldRanges() >= kMaxHeldRangeCount) return false;
   const auto may_return = [&](const Home& home) {
-    return (home.is_readable || home.bypassed_watermark) && !home.replacement &&
+    return home.HasData() && !home.is_repair_target && !home.replacement &&
            home.status->view.may_return && !runs_.IsDesired(run_index, home);
   };
   const auto is_copy = [&](const Home& home) {
     return may_return(home) ||
            (home.IsVerified() && !home.status->IsLost() && runs_.IsDesired(run_index, home));
   };
-  return CountCopies(runs_[run_index].homes(), is_copy) >=
-         volume_.record().runs[run_index].disks.size();
+  return CountCopies(run.homes(), is_copy) >= volume_.record().runs[run_index].disks.size();
 }
 
 bool HomeReconciler::StartCopies() {
   // Runs with the fewest copies come first. The targets of a run rotate after a failure, and one
-  // that needs a replacement precedes a copy.
+  // that needs a new home precedes a copy.
   std::vector<std::tuple<size_t, size_t, std::pair<bool, bool>, DiskId>> missing_homes;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
-    const Home* const bypassed = copier_.FindHomeToCatchUp(run);
-    if (bypassed != nullptr && IsRunIdle(index) && HasCopySlot(*bypassed->status)) {
-      tasks_.Spawn(
-          RunStep(index, bypassed->disk,
-                  CopyInSlot(bypassed->disk, nullptr, copier_.CatchUpHome(run, bypassed->id))));
+    const Home* const returned = FindReturnedHome(index);
+    if (returned != nullptr && IsRunIdle(index) && HasCopySlot(*returned->status)) {
+      tasks_.Spawn(RunStep(index, returned->disk,
+                           CopyInSlot(returned->disk, nullptr, FillHome(index, returned->disk))));
     }
     for (const DiskId disk : volume_.record().runs[index].disks) {
       if (run.FindReadableHome(disk) != nullptr) continue;
       runs_.AddDesiredDisk(disk);
       const auto copy = copy_states_.find(index);
       const std::pair rank(copy != copy_states_.end() && disk <= copy->second.failed_target,
-                           HasReplacementOn(run, disk));
+                           FindTarget(run, disk) != nullptr);
       missing_homes.emplace_back(CountReadableCopies(run), index, rank, disk);
     }
   }
@@ -190,21 +221,14 @@ bool HomeReconciler::IsRunIdle(size_t run_index) const {
 
 void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
   const Run& run = runs_[run_index];
-  HomeId replacement_id = 0;
-  for (const Home& home : run.homes()) {
-    if (home.disk != target.id || home.IsBypassedReplacement()) continue;
-    const Home* const source = run.FindReplacement(home);
-    const bool can_catch_up = source != nullptr && !source->status->IsLost() &&
-                              !source->IsOutdated() && !home.IsOutdated();
-    if (can_catch_up || (home.replacement && home.IsOutdated())) return;
-    if (home.replacement) replacement_id = home.id;
-  }
-  if (replacement_id == 0 && can_use_replacements_ && HasLostHome(run_index)) {
-    if (target.IsLost()) return;
-    tasks_.Spawn(RunStep(run_index, target.id, AddReplacement(run_index, target)));
-  } else if (CanStartCopy(run, target) && (replacement_id == 0 || !AwaitsReturn(run_index))) {
-    Task<Result<>> copy = replacement_id != 0 ? FillReplacement(run_index, replacement_id)
-                                              : AddAndFillHome(run_index, target);
+  const Home* const home = FindTarget(run, target.id);
+  if (home != nullptr && home->IsOutdated()) return;
+  if (home == nullptr && HasLostHome(run_index)) {
+    if (!target.IsLost()) tasks_.Spawn(RunStep(run_index, target.id, AddHome(run_index, target)));
+  } else if (CanStartCopy(run_index, target) &&
+             !(HasLostHome(run_index) && AwaitsReturn(run_index))) {
+    Task<Result<>> copy =
+        home != nullptr ? FillHome(run_index, target.id) : AddAndFillHome(run_index, target);
     tasks_.Spawn(
         RunStep(run_index, target.id, CopyInSlot(target.id, FindOnlySource(run), std::move(copy))));
   }
@@ -214,8 +238,9 @@ bool HomeReconciler::HasCopySlot(const DiskStatus& target) const {
   return active_targets_.size() < kMaxCopiesPerVolume && !active_targets_.contains(target.id);
 }
 
-bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) const {
-  if (!target.IsAvailable() || !HasCopySlot(target) || copier_.FindHomeToCatchUp(run) != nullptr) {
+bool HomeReconciler::CanStartCopy(size_t run_index, const DiskStatus& target) const {
+  const Run& run = runs_[run_index];
+  if (!target.IsAvailable() || !HasCopySlot(target) || FindReturnedHome(run_index) != nullptr) {
     return false;
   }
   // Consecutive runs share their source, so copies in that order would read one disk at a time.
@@ -227,15 +252,11 @@ bool HomeReconciler::CanStartCopy(const Run& run, const DiskStatus& target) cons
            pressure_.IsReclaimForced(run, home);
   });
   if (!target.AllowsBackgroundIo() && !is_forced) return false;
-  const auto is_available = [](const Home& home) { return home.status->IsAvailable(); };
-  const bool has_source = std::ranges::any_of(run.homes(), [&](const Home& home) {
-    return is_available(home) &&
-           (home.is_readable ||
-            (!home.replacement && HasLaterWrites(run.homes(), home, is_available)));
-  });
-  // A run without a readable home is rebuilt from what its logs hold.
-  return has_source || std::ranges::none_of(run.homes(), &Home::is_readable) ||
-         runs_.allocation().FindAllocated(run.range()).empty();
+  const Home* const home = FindTarget(run, target.id);
+  const RangeSet missing =
+      RangeSet({run.range()}).Subtract(home != nullptr ? home->held_set : RangeSet());
+  const RangeSet allocated = missing.Intersect(RangeSet(runs_.allocation().ranges()));
+  return allocated.empty() || !FindCopyableRanges(volume_, runs_, run, allocated).empty();
 }
 
 Task<> HomeReconciler::RunStep(size_t run_index, DiskId target, Task<Result<>> step) {
@@ -260,13 +281,12 @@ Task<Result<>> HomeReconciler::CopyInSlot(DiskId target, DiskStatus* source, Tas
   const ScopedCount count = source != nullptr ? IncrementScoped(source->copy_count) : ScopedCount();
   const Semaphore::Permit permit = co_await volume_.host().copy_slots.Acquire();
   const Result<> copied = co_await copy;
-  if (copied) volume_.RecordProbe("manager.home_copied");
   active_targets_.erase(target);
   co_return copied;
 }
 
-Task<Result<HomeId>> HomeReconciler::AddHome(size_t run_index, DiskStatus& target,
-                                             bool is_replacement) {
+Task<Result<>> HomeReconciler::AddHome(size_t run_index, DiskStatus& target) {
+  const Semaphore::Permit permit = co_await addition_slots_.Acquire();
   const auto node = co_await GetRecord<NodeRecord>(volume_.host().metadata, target.id.node);
   if (!node) co_return ForwardError(node);
   if (IsLeaving(node->record, target.id.index)) {
@@ -274,11 +294,10 @@ Task<Result<HomeId>> HomeReconciler::AddHome(size_t run_index, DiskStatus& targe
   }
   Run& run = runs_[run_index];
   const HomeId home_id = runs_.AllocateHomeId();
-  std::optional<HomeWriter> writer(
-      std::in_place, copies_, run,
-      run.AddUnreadableHome(home_id, target, volume_.model_clock().GetTime()),
-      IoPriority::kBackground);
-  if (is_replacement) writer->GetHome().replacement = {.base_watermark = run.min_watermark()};
+  const bool is_repair = HasLostHome(run_index);
+  std::optional<HomeWriter> writer(std::in_place, copies_, run, run.AddEmptyHome(home_id, target),
+                                   IoPriority::kBackground);
+  writer->GetHome().is_repair_target = is_repair;
   // A home ID must be stored before its first use, or a later manager could reuse it.
   HomeChange addition{.run_index = run_index,
                       .home = home_id,
@@ -289,48 +308,68 @@ Task<Result<HomeId>> HomeReconciler::AddHome(size_t run_index, DiskStatus& targe
     run.RemoveHome(home_id);
     co_return MakeError(ErrorCode::kConflict, "the record of its node has changed");
   }
-  // A move within a node adds no copy, so a lost home elsewhere must still hold back truncation.
-  const auto is_on_target_node = [&](const Home& home) { return home.disk.node == target.id.node; };
-  const bool adds_copy = std::ranges::none_of(
-      run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
-  RemoveHomes(run, [&](const Home& home) {
-    if (home.bypassed_watermark || run.HoldsTruncatedWrites(home) ||
-        (home.replacement && runs_.IsDesired(run_index, home))) {
-      return false;
-    }
-    return !home.is_readable && (adds_copy || is_on_target_node(home)) &&
-           !IsNeededForTwoRacks(run_index, home);
-  });
-  // The target frees the space of a replaced home only once it is unlisted.
-  if (committer_.stored_state().runs[run_index].homes.size() != run.homes().size()) {
-    co_await committer_.Commit();
-  }
-  co_return home_id;
-}
-
-Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& target) {
-  const Result<HomeId> home_id = co_await AddHome(run_index, target, /*is_replacement=*/false);
-  if (!home_id) co_return ForwardError(home_id);
-  Run& run = runs_[run_index];
-  HomeWriter writer(copies_, run, *run.FindHome(*home_id), IoPriority::kBackground);
-  co_return co_await copier_.FillHome(run_index, writer);
-}
-
-Task<Result<>> HomeReconciler::AddReplacement(size_t run_index, DiskStatus& target) {
-  const Semaphore::Permit permit = co_await addition_slots_.Acquire();
-  const Result<HomeId> home_id = co_await AddHome(run_index, target, /*is_replacement=*/true);
-  if (!home_id) co_return ForwardError(home_id);
+  if (MovePlaceholders(run_index, target)) co_await committer_.Commit();
   co_return {};
 }
 
-Task<Result<>> HomeReconciler::FillReplacement(size_t run_index, HomeId home_id) {
-  const Result<> filled = co_await copier_.FillReplacement(run_index, home_id);
-  // The units of an upgraded disk can be larger than a very small disk.extent_size.
-  if (HasError(filled, ErrorCode::kUnsupportedVersion)) {
-    can_use_replacements_ = false;
-    runs_.InvalidateHome(runs_[run_index], *runs_[run_index].FindHome(home_id));
+// The old disk then frees the space of the home, and can be replaced.
+bool HomeReconciler::MovePlaceholders(size_t run_index, DiskStatus& target) {
+  Run& run = runs_[run_index];
+  // A move within a node adds no copy.
+  const auto is_on_target_node = [&](const Home& home) { return home.disk.node == target.id.node; };
+  const bool adds_copy = std::ranges::none_of(
+      run.homes(), [&](const Home& home) { return home.is_readable && is_on_target_node(home); });
+  bool has_moved = false;
+  for (Home& home : run.homes()) {
+    if (home.HasData() || home.has_writer || home.is_leaving ||
+        !(adds_copy || is_on_target_node(home)) ||
+        IsNeededForTwoRacks(run_index, home, target.id.node)) {
+      continue;
+    }
+    home.id = runs_.AllocateHomeId();
+    home.disk = target.id;
+    home.status = &target;
+    home.verified_boot_id = 0;  // A restore takes it as a boot of the home's node.
+    home.outdated_boot_id.reset();
+    home.is_reserved = false;
+    has_moved = true;
   }
-  co_return filled;
+  return has_moved;
+}
+
+Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& target) {
+  if (const Result<> added = co_await AddHome(run_index, target); !added) co_return added;
+  co_return co_await FillHome(run_index, target.id);
+}
+
+Task<Result<>> HomeReconciler::FillHome(size_t run_index, DiskId disk) {
+  Run& run = runs_[run_index];
+  Result<> status;
+  for (uint64_t offset = run.range().offset; status && run.FindReadableHome(disk) == nullptr;) {
+    Home* const home = FindTarget(run, disk);
+    if (home == nullptr) co_return MakeChangedHomesError();
+    if (home->has_writer) {
+      co_await AwaitIdleHome(volume_.clock(), run, home->id);
+      continue;
+    }
+    const Home* const returned = FindReturnedHome(run_index);
+    if (returned != nullptr ? returned != home : !runs_.IsDesired(run_index, *home)) {
+      co_return MakeChangedHomesError();
+    }
+    HomeWriter writer(copies_, run, *home, IoPriority::kBackground);
+    if (offset < run.range().end()) {
+      status = co_await reclaimer_.RunPass(run, writer, &offset);
+    } else {
+      const ByteRange missing = home->held_set.FindAbsent(run.range()).front();
+      status =
+          MakeError(ErrorCode::kUnavailable,
+                    "the intact copies of offset={} length={} are unreachable until their node "
+                    "or disk returns or is removed with --destroyed",
+                    missing.offset, missing.length);
+    }
+    if (!status) writer.GetHome().fill_retry_time = volume_.clock().GetTime() + kReturnRetryDelay;
+  }
+  co_return status;
 }
 
 }  // namespace spindown::manager

@@ -285,12 +285,12 @@ TEST_P(MigrationDrainRaceTest, HomeThatPermittedThePowerOffOfTheTargetIsKept) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, MigrationDrainRaceTest, testing::Range(0, 16, 2));
 
-TEST_F(HomeReconcilerTest, InterruptedCopyRestartsUnderANewHomeId) {
+TEST_F(HomeReconcilerTest, InterruptedCopyKeepsItsHome) {
   StartMigration();
   const HomeId next_home_id = GetStoredState().next_home_id;
   FailOver();
   ASSERT_TRUE(WaitUntil([&] { return GetHomes().size() == 2 && GetHomes()[1].disk.node == 7; }));
-  EXPECT_EQ(GetHomes()[1].id, next_home_id);
+  EXPECT_EQ(GetStoredState().next_home_id, next_home_id);
   KillNode(1);
   EXPECT_EQ(Read(kBlock), "aaaaaaaa");
 }

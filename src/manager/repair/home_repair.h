@@ -1,6 +1,6 @@
 #pragma once
 
-// Rewrites the damaged sectors of a readable home from other copies. Damage is rarely alone, as
+// Rewrites the damaged sectors of a home from other copies. Damage is rarely alone, as
 // after a partial rollback, so the first damaged sector starts a scan of the whole home.
 
 #include "manager/reclaim/home_writer.h"
@@ -13,7 +13,7 @@ bool IsRepairDue(const Home& home);
 Task<Result<>> RepairReportedRanges(VolumeContext& volume, const VolumeState& stored_state,
                                     HomeWriter& writer);
 
-// Marks the home of `report` as damaged. Fails with kUnavailable while a migration fills it.
+// Marks the home of `report` as damaged. Fails with kUnavailable for a placeholder.
 Result<> ScheduleScan(VolumeContext& volume, RunTable& runs, const ReportHomeDamageRequest& report);
 bool IsScanDue(const Run& run, const Home& home);
 // Repairs the next part of a damaged home, and clears the mark after the last one. Requires

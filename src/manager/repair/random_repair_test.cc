@@ -8,7 +8,7 @@ namespace spindown::manager {
 namespace {
 
 // Combines what the fault simulation keeps apart: the home on node 1 gets bad sectors, while the
-// other home and its replacements fail in turn.
+// other home and the targets of its repair fail in turn.
 class RandomRepairTest : public ManagerFixture, public testing::WithParamInterface<int> {
  protected:
   static constexpr uint64_t kSectorCount = 3 * kMiB / kSectorSize;

@@ -44,8 +44,9 @@ TEST_F(UnverifiedCopyTest, RebuiltHomeCountsOnlyOnceItIsStored) {
   RestartEmpty(2);
   const HomeId new_id = GetStoredState().next_home_id;
   ASSERT_TRUE(world_.RunUntil([&] {
-    const std::vector<HomeRecord> homes = GetStoredState().runs[0].homes;
-    return homes.size() == 2 && homes.back().id >= new_id;
+    return std::ranges::all_of(GetStoredState().runs[0].homes, [&](const HomeRecord& home) {
+      return home.disk.node != 2 || home.id >= new_id;
+    });
   }));
   world_.RunFor(10ms);
   metadata_.SetFaults({.is_unavailable = true});
@@ -55,6 +56,19 @@ TEST_F(UnverifiedCopyTest, RebuiltHomeCountsOnlyOnceItIsStored) {
 
   metadata_.SetFaults({});
   EXPECT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }));
+}
+
+TEST_F(UnverifiedCopyTest, MovedPlaceholderNamesNoBootOfItsFormerNode) {
+  RestartOnFiles(2, GetStorage(2).TakeSnapshot());
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(2).verified_boot_id == 2; }));
+  RemoveNode(2);
+  GetView(7).reclaim_mode = ReclaimMode::kNone;
+  record_.runs[0].disks[1] = {7, 0};
+  StoreRecord();
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(2).id == 0; }));
+  const std::vector<HomeRecord> homes = GetStoredState().runs[0].homes;
+  EXPECT_EQ(homes.size(), 3);
+  for (const HomeRecord& home : homes) EXPECT_LE(home.verified_boot_id, 1);
 }
 
 TEST_F(UnverifiedCopyTest, InvalidatedHomeThatIsStoredAsReadableIsNotVerified) {

@@ -27,8 +27,8 @@ Task<> RunWithPermit(Task<> task, [[maybe_unused]] Semaphore::Permit permit) { c
 
 // True if every home of `range` is given up, and no log has any part of it.
 bool IsWithoutSource(const Run& run, ByteRange range) {
-  const auto holds_data = [](const Home& home) {
-    return home.is_readable || home.bypassed_watermark;
+  const auto holds_data = [&](const Home& home) {
+    return home.is_readable || (home.HasData() && !home.held_set.FindPresent(range).empty());
   };
   if (!run.range().Contains(range) || std::ranges::any_of(run.homes(), holds_data)) return false;
   bool is_logged = false;

@@ -14,12 +14,6 @@ std::unexpected<Error> MakeAbandonedError(const VolumeContext& volume) {
                    volume.record().name);
 }
 
-bool HasBypassedHome(const Run& run) {
-  return !run.is_internal() && std::ranges::any_of(run.homes(), [](const Home& home) {
-    return home.bypassed_watermark.has_value();
-  });
-}
-
 }  // namespace
 
 void CutTable::AppendVersions(std::vector<Version>& versions) const {
@@ -47,13 +41,6 @@ Task<Result<EmptyResponse>> CutTable::BeginCut(BeginCutRequest request) {
   if (holding_cut_id_ != request.cut_id || !cuts_.contains(request.cut_id)) {
     co_return MakeError(ErrorCode::kOutOfOrder, "a partly sent write has outlasted hold_timeout");
   }
-  // Its catch-up can overwrite units while no home is readable to preserve them from.
-  if (std::ranges::any_of(runs_, HasBypassedHome)) {
-    ReleaseWrites(request.cut_id);
-    co_return MakeError(ErrorCode::kConflict,
-                        "volume {} can get its first snapshot only after its repair has finished",
-                        volume_.record().name);
-  }
   cuts_[request.cut_id] = write_path_.GetLastVersion();
   apply_versions_();
   co_return EmptyResponse{};
@@ -65,7 +52,7 @@ Task<Result<EndCutResponse>> CutTable::EndCut(EndCutRequest request) {
   const std::optional<Version> version = cut == cuts_.end() ? std::nullopt : cut->second;
   if (!version) co_return MakeAbandonedError(volume_);
   while (runs_.committed_version() < *version) co_await append_queue_.committed().Wait();
-  // This overwrites a bypass that was being stored at the time of the cut.
+  // The proof of a snapshot after a loss of records needs a decided version that includes it.
   co_await committer_.Commit();
   co_return EndCutResponse{*version, was_held};
 }

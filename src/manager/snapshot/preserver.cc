@@ -518,7 +518,11 @@ Task<Result<>> Preserver::StoreBatch(std::vector<UnitCopy> copies, const Sweep& 
   if (copies.empty()) co_return {};
   const double size = GetLogSize(copies.size());
   const Result<> stored = co_await store_.StoreUnits(std::move(copies), sweep.is_direct);
-  if (!sweep.is_direct && HasError(stored, ErrorCode::kUnavailable)) ++cancelled_batch_count_;
+  if (!sweep.is_direct && HasError(stored, ErrorCode::kUnavailable)) {
+    ++cancelled_batch_count_;
+    // The deadline can have passed while a repair kept the store's homes from being written.
+    if (volume_.clock().GetTime() >= direct_deadline_) direct_deadline_ = TimePoint::max();
+  }
   if (!stored) co_return stored;
   cancelled_batch_count_ = 0;
   if (sweep.is_direct) {

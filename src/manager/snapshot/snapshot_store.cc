@@ -22,7 +22,8 @@ void AddLoggedWrites(const Run& run, const AllocationMap& allocation, SlotTable&
   if (run.is_internal()) return;
   Version preserved_version;
   for (const Home& home : run.homes()) {
-    if (home.is_readable) preserved_version = std::max(preserved_version, home.watermark);
+    if (home.HasData() && !home.IsLegacy())
+      preserved_version = std::max(preserved_version, home.watermark);
   }
   run.VisitLiveEntries(run.range(), [&](const Redirect& entry) {
     if (entry.version > preserved_version) {
@@ -177,7 +178,7 @@ bool SnapshotStore::MayHaveLostEntries() const {
   for (uint64_t index = 0; index < slot_count_; index += layout_.slots_per_group()) {
     const ByteRange range = GetGroupRange(index);
     if (!runs_.lost_ranges().FindPresent(range).empty() ||
-        std::ranges::none_of(runs_.FindRun(range.offset).homes(), &Home::is_readable)) {
+        std::ranges::none_of(runs_.FindRun(range.offset).homes(), &Home::HasData)) {
       return true;
     }
   }

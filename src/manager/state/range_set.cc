@@ -1,6 +1,7 @@
 #include "manager/state/range_set.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "manager/state/byte_ranges.h"
 
@@ -56,6 +57,43 @@ RangeSet::Ranges RangeSet::FindAbsent(ByteRange range) const {
   }
   if (offset < range.end()) absent.push_back(MakeRange(offset, range.end()));
   return absent;
+}
+
+ByteRange RangeSet::GetUniformPrefix(ByteRange range) const {
+  const auto next = std::ranges::upper_bound(ranges_, range.offset, {}, &ByteRange::end);
+  if (next == ranges_.end()) return range;
+  const uint64_t boundary = next->offset <= range.offset ? next->end() : next->offset;
+  return MakeRange(range.offset, std::min(boundary, range.end()));
+}
+
+RangeSet RangeSet::Unite(const RangeSet& other) const {
+  std::vector<ByteRange> sorted;
+  std::ranges::merge(ranges_, other.ranges_, std::back_inserter(sorted));
+  RangeSet result;
+  for (const ByteRange range : sorted) AppendMerged(result.ranges_, range);
+  return result;
+}
+
+RangeSet RangeSet::Intersect(const RangeSet& other) const {
+  RangeSet result;
+  for (const ByteRange range : ranges_) {
+    std::ranges::copy(other.FindPresent(range), std::back_inserter(result.ranges_));
+  }
+  return result;
+}
+
+RangeSet RangeSet::Subtract(const RangeSet& other) const {
+  RangeSet result;
+  for (const ByteRange range : ranges_) {
+    std::ranges::copy(other.FindAbsent(range), std::back_inserter(result.ranges_));
+  }
+  return result;
+}
+
+uint64_t RangeSet::SumLengths() const {
+  uint64_t size = 0;
+  for (const ByteRange range : ranges_) size += range.length;
+  return size;
 }
 
 }  // namespace spindown::manager

@@ -18,6 +18,7 @@ class RangeSet {
   explicit RangeSet(std::vector<ByteRange> ranges) : ranges_(std::move(ranges)) {}
 
   const std::vector<ByteRange>& ranges() const { return ranges_; }
+  bool empty() const { return ranges_.empty(); }
 
   // Above every element.
   uint64_t end() const { return ranges_.empty() ? 0 : ranges_.back().end(); }
@@ -32,6 +33,13 @@ class RangeSet {
   // These return the parts of `range` that are in the set, and those that are not.
   Ranges FindPresent(ByteRange range) const;
   Ranges FindAbsent(ByteRange range) const;
+  // Returns the longest prefix of `range` that is entirely in the set, or entirely outside it.
+  ByteRange GetUniformPrefix(ByteRange range) const;
+
+  RangeSet Unite(const RangeSet& other) const;
+  RangeSet Intersect(const RangeSet& other) const;
+  RangeSet Subtract(const RangeSet& other) const;
+  uint64_t SumLengths() const;
 
  private:
   std::vector<ByteRange> ranges_;

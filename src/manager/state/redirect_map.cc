@@ -50,21 +50,25 @@ void RedirectMap::PrefetchEntries(const Leaf& leaf) {
   }
 }
 
-void RedirectMap::EraseThrough(Version version) {
+void RedirectMap::EraseThrough(std::span<const Floor> floors) {
   absl::btree_map<uint64_t, Leaf> packed_leaves;
   Leaf packed;
   entry_count_ = 0;
   data_size_ = 0;
+  auto floor = floors.begin();
   for (const auto& [leaf_end, leaf] : leaves_) {
     for (const Redirect& entry : leaf) {
-      if (entry.version <= version) continue;
-      if (packed.size() == kLeafCapacity / 2) {
-        packed_leaves.emplace_hint(packed_leaves.end(), entry.offset, packed);
-        packed.clear();
+      for (uint64_t offset = entry.offset; offset < entry.end(); offset = floor->end_offset) {
+        while (floor->end_offset <= offset) ++floor;
+        if (entry.version <= floor->version) continue;
+        if (packed.size() == kLeafCapacity / 2) {
+          packed_leaves.emplace_hint(packed_leaves.end(), offset, packed);
+          packed.clear();
+        }
+        packed.push_back(entry.Clip(offset, floor->end_offset));
+        ++entry_count_;
+        data_size_ += packed.back().data_size();
       }
-      packed.push_back(entry);
-      ++entry_count_;
-      data_size_ += entry.data_size();
     }
   }
   capacity_ = entry_count_ - packed.size() + packed.capacity();

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -50,6 +51,14 @@ struct Redirect {
     clipped.length = std::min(end(), end_offset) - clipped.offset;
     return clipped;
   }
+};
+
+// An element of a list in offset order: the version for the offsets below `end_offset` that no
+// earlier element covers.
+struct Floor {
+  uint64_t end_offset = UINT64_MAX;
+  Version version;
+  bool operator==(const Floor&) const = default;
 };
 
 // Disjoint Redirects in offset order. The offset space is partitioned into leaves, each a sorted
@@ -105,8 +114,8 @@ class RedirectMap {
   // Hides the memory latency of a later access at `offset`.
   void Prefetch(uint64_t offset) const;
 
-  // Erases the entries whose version is at most `version`.
-  void EraseThrough(Version version);
+  // Erases the parts of entries whose version is at most their floor. `floors` covers all entries.
+  void EraseThrough(std::span<const Floor> floors);
 
  private:
   using Leaf = std::vector<Redirect>;

@@ -45,7 +45,7 @@ TEST(RedirectMapTest, RandomOperationsMatchAnArray) {
     std::ranges::fill(bytes, version);
 
     if (version % 7000 == 0) {
-      map.EraseThrough({version - 1000});
+      map.EraseThrough(std::array{Floor{.version = {version - 1000}}});
       std::ranges::replace_if(expected, [&](uint64_t old) { return old <= version - 1000; }, 0);
     }
     const ByteRange probe = draw_range(300);

@@ -39,8 +39,8 @@ bool RetainedRecords::RelocateRecord(const Redirect& copy) {
   return !parts.empty();
 }
 
-void RetainedRecords::EraseThrough(Version version) {
-  for (auto& [snapshot_version, map] : maps_) map.EraseThrough(version);
+void RetainedRecords::EraseThrough(std::span<const Floor> floors) {
+  for (auto& [snapshot_version, map] : maps_) map.EraseThrough(floors);
   std::erase_if(maps_, [](const auto& entry) { return entry.second.entry_count() == 0; });
 }
 

@@ -9,7 +9,7 @@
 namespace spindown::manager {
 
 // The superseded parts of a run's log records that belong to a snapshot. They stay live like the
-// entries of the redirect map, until every watermark of the run has passed them.
+// entries of the redirect map, until the floor of their range has passed them.
 class RetainedRecords {
  public:
   bool empty() const { return maps_.empty(); }
@@ -25,7 +25,7 @@ class RetainedRecords {
   void RegroupEntries(std::span<const Version> snapshot_versions);
   // See Run::RelocateRecord. Returns true if an entry has moved.
   bool RelocateRecord(const Redirect& copy);
-  void EraseThrough(Version version);
+  void EraseThrough(std::span<const Floor> floors);
 
   // Like RedirectMap::VisitRange, for one snapshot after the other. Entries can overlap.
   template <typename Visitor>

@@ -17,6 +17,9 @@ namespace spindown::manager {
 inline constexpr size_t kMaxLostRangeCount = 16384;
 // Of MarkLost. It bounds the lost ranges of a VolumeState to about 1 MiB.
 inline constexpr size_t kMaxStoredLostRangeCount = 65536;
+// From this count of held ranges in a volume, its homes gain further ones only in offset order, and
+// omit no damaged sector. It bounds HomeRecord::held_ranges of a VolumeState to about 500 KiB.
+inline constexpr size_t kMaxHeldRangeCount = 65536;
 
 // Where the latest contents of a volume are: its runs, and the ranges that are unallocated or lost.
 // It is the source of truth, of which the VolumeState in the metadata store is an earlier snapshot.
@@ -100,7 +103,8 @@ class RunTable {
   // True if `disk` has had a home in this epoch, or was passed to AddDesiredDisk.
   bool UsesDisk(DiskId disk) const { return home_disks_.contains(disk); }
   void AddDesiredDisk(DiskId disk) { home_disks_.insert(disk); }
-  // True if the record names the disk of `home`, and no other home there is readable.
+  // True if the record names the disk of `home`, and no other home there is readable. A placeholder
+  // and a legacy home are never desired.
   bool IsDesired(size_t run_index, const Home& home) const;
   // True if the power policy allows reclaim to `home` now, and the last attempt did not just fail.
   bool CanReclaim(const Home& home) const;
@@ -110,15 +114,15 @@ class RunTable {
   // since. kStaleHome schedules a rebuild, and kCorrupt a repair of `read_ranges`.
   void HandleHomeError(Run& run, HomeId home_id, const Error& error,
                        std::span<const ByteRange> read_ranges = {});
-  // Records that a readable home lacks sectors of `range`, which a bypassed home may have to
-  // supply.
-  void RecordDamage(ByteRange range);
   // Records that the disk of `home` has a lower watermark. Its HomeRecord keeps its role.
   void MarkOutdated(Home& home);
+  // Makes `home` a placeholder.
   void InvalidateHome(Run& run, Home& home);
-  // Gives up a replacement or a bypassed home that is too damaged to be written, unless the run may
-  // depend on it.
-  void InvalidateIncompleteHome(Run& run, Home& home);
+  // Returns the number of ranges in all HomeRecord::held_ranges.
+  size_t CountHeldRanges() const;
+  // Returns the alignment of the ranges that a home gains or loses for a scattered write. It grows
+  // with CountHeldRanges(), from 256 KiB to 64 MiB.
+  uint64_t GetExtentSize() const;
 
  private:
   struct RunLookupEntry {
@@ -128,6 +132,7 @@ class RunTable {
   };
 
   const RunLookupEntry& LookUpRun(uint64_t offset) const;
+  uint64_t GetMinExtentSize() const;
 
   VolumeContext& volume_;
   std::vector<RunLookupEntry> run_lookup_;  // In offset order.
@@ -135,7 +140,6 @@ class RunTable {
   std::deque<Run> runs_;
   Version committed_version_;
   Backlog backlog_{.memory{volume_.host().runtime.memory, MemoryUse::kRedirectMaps}};
-  UnchangedRangeBudget unchanged_range_budget_;
   std::optional<DiskId> bottleneck_disk_;
   AllocationMap allocation_;
   RangeSet lost_ranges_;

@@ -17,8 +17,9 @@ struct HomeChange {
   size_t run_index = 0;
   HomeId home = 0;
   bool is_listed = false;  // In the snapshots: true for an addition.
-  bool is_bypass = false;  // The home is bypassed instead of dropped, which counts as unlisted.
-  // The home is stored without data instead, which counts as unlisted. The transaction compares
+  // The readable home is stored as a partial one instead, which counts as unlisted.
+  bool is_demotion = false;
+  // The home is stored as a placeholder instead, which counts as unlisted. The transaction compares
   // the VolumeRecord, which holds the consent.
   bool is_abandonment = false;
   std::vector<Transaction::Comparison> comparisons;

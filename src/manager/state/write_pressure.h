@@ -59,7 +59,7 @@ class WritePressure {
   bool IsSpaceNeeded() const { return AreWritesDelayed() || GetPacingLevel() > 0; }
   // True if `home` must be brought up to date even if that wakes its disk or boots its node.
   bool IsReclaimForced(const Run& run, const Home& home) const {
-    return run.HasPendingData(home) && (home.watermark < run.forced_version || AreWritesDelayed());
+    return run.LacksVersion(home, AreWritesDelayed() ? kLatestVersion : run.forced_version);
   }
 
  private:

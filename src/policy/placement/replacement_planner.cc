@@ -91,7 +91,7 @@ class ReplacementPlanner {
       const std::vector<DiskId>& disks = volume.record.runs[index].disks;
       const std::vector<HomeRecord>& homes = volume.state.runs[index].homes;
       const auto replacement = std::ranges::find_if(homes, [&](const HomeRecord& home) {
-        return home.replacement && std::ranges::count(disks, home.disk) > 0;
+        return home.is_repair_target && std::ranges::count(disks, home.disk) > 0;
       });
       if (replacement == homes.end() || IsPending(volume.record, disks)) continue;
       std::vector<DiskId> other_homes = disks;

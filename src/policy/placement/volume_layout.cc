@@ -36,10 +36,9 @@ HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> ho
   }
   // A home is dropped only after the others are verified.
   if (std::ranges::any_of(homes, &HomeRecord::is_leaving)) group.copy_targets = run.disks;
-  // A bypassed home catches up from its replacement.
+  // A partial home is the source of some ranges, or regains the others after its return.
   for (const HomeRecord& home : homes) {
-    if ((home.bypassed_watermark || home.replacement) &&
-        !absl::c_linear_search(group.copy_targets, home.disk)) {
+    if (home.IsPartial() && !absl::c_linear_search(group.copy_targets, home.disk)) {
       group.copy_targets.push_back(home.disk);
     }
   }

@@ -1,10 +1,10 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/byte_ranges.h"
 #include "device/disk_profile.h"
 #include "device/superblock.h"
 #include "extent_store/home_geometry.h"
+#include "manager/state/range_set.h"
 #include "manager/testing/manager_fixture.h"
+#include "metadata/held_ranges.h"
 
 namespace spindown::manager {
 namespace {
@@ -17,9 +17,9 @@ constexpr uint64_t kUnitSize = 64 * kKiB;
 constexpr ByteRange kDamagedUnit{kUnitSize, kUnitSize};     // Filled with 'b'.
 constexpr ByteRange kCopiedUnit{3 * kUnitSize, kUnitSize};  // Filled with 'c'.
 
-// The readable home on node 1 lacks kDamagedUnit, and node 2 has failed. The replacement on node 7
+// The readable home on node 1 lacks kDamagedUnit, and node 2 has failed. The target on node 7
 // has copied all other units.
-class IncompleteHomeTest : public ManagerFixture {
+class PartialHomeTest : public ManagerFixture {
  protected:
   void SetUp() override {
     record_.size = 2 * kRunSize;
@@ -75,7 +75,7 @@ class IncompleteHomeTest : public ManagerFixture {
   std::string ReadSector(uint64_t offset) { return Read({offset, kSectorSize}); }
 };
 
-TEST_F(IncompleteHomeTest, ScanReadsDamagedUnitsFromTheReplacement) {
+TEST_F(PartialHomeTest, ScanReadsDamagedUnitsFromTheTarget) {
   CorruptSector(1, 'c');
   RemoveNode(2);
   ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
@@ -83,14 +83,14 @@ TEST_F(IncompleteHomeTest, ScanReadsDamagedUnitsFromTheReplacement) {
   EXPECT_EQ(ReadSector(kCopiedUnit.offset), "c");
 }
 
-TEST_F(IncompleteHomeTest, LostRangeEndsAtAnAdjacentUnitOfTheReplacement) {
+TEST_F(PartialHomeTest, LostRangeEndsAtAnAdjacentUnitOfTheTarget) {
   CorruptSector(1, 'a', kUnitSize / kSectorSize);
   RemoveNode(2);
   ASSERT_NO_FATAL_FAILURE(WaitForRepair(7));
   EXPECT_THAT(GetStoredState().lost_ranges, ElementsAre(kDamagedUnit));
 }
 
-TEST_F(IncompleteHomeTest, UnreachableReplacementPreventsALoss) {
+TEST_F(PartialHomeTest, UnreachableTargetPreventsALoss) {
   CorruptSector(1, 'c');
   KillNode(7);
   RemoveNode(2);
@@ -103,7 +103,7 @@ TEST_F(IncompleteHomeTest, UnreachableReplacementPreventsALoss) {
   EXPECT_EQ(response->data.ToString(), std::string(kUnitSize, 'c'));
 }
 
-TEST_F(IncompleteHomeTest, SecondReplacementReadsDamagedUnitsFromTheFirst) {
+TEST_F(PartialHomeTest, SecondTargetReadsDamagedUnitsFromTheFirst) {
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   CorruptSector(1, 'c');
   SetSecondHome(6);
@@ -113,7 +113,7 @@ TEST_F(IncompleteHomeTest, SecondReplacementReadsDamagedUnitsFromTheFirst) {
   EXPECT_EQ(ReadSector(kCopiedUnit.offset), "c");
 }
 
-TEST_F(IncompleteHomeTest, RebuildWithoutAReadableHomeReadsTheReplacement) {
+TEST_F(PartialHomeTest, RebuildWithoutAReadableHomeReadsTheTarget) {
   Write({kMiB, kMiB}, 0);
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   Write({kMiB, kSectorSize}, 'f');
@@ -125,7 +125,7 @@ TEST_F(IncompleteHomeTest, RebuildWithoutAReadableHomeReadsTheReplacement) {
   EXPECT_EQ(ReadSector(kCopiedUnit.offset) + Read({kMiB, 1024}) + ReadSector(2 * kMiB), "cf0e");
 }
 
-TEST_F(IncompleteHomeTest, BypassedHomeSuppliesUnchangedUnitsAfterItsReplacementIsErased) {
+TEST_F(PartialHomeTest, FailedHomeSuppliesUnchangedUnitsAfterItsTargetIsErased) {
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   RestartWithEmptyDisk(7);
   FailOver();
@@ -137,7 +137,7 @@ TEST_F(IncompleteHomeTest, BypassedHomeSuppliesUnchangedUnitsAfterItsReplacement
   EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "bf");
 }
 
-TEST_F(IncompleteHomeTest, AbandonedReplacementLosesOnlyTheChangedUnits) {
+TEST_F(PartialHomeTest, AbandonedTargetLosesOnlyTheChangedUnits) {
   Write(kCopiedUnit, 'd');
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   CorruptSector(1, 'd');
@@ -151,7 +151,7 @@ TEST_F(IncompleteHomeTest, AbandonedReplacementLosesOnlyTheChangedUnits) {
   EXPECT_EQ(ReadSector(kDamagedUnit.offset), "b");
 }
 
-TEST_F(IncompleteHomeTest, ErasedBypassedHomeIsReportedAndCanBeAbandoned) {
+TEST_F(PartialHomeTest, ErasedFailedHomeIsReportedAndCanBeAbandoned) {
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   RestartWithEmptyDisk(2);
   Write({kDamagedUnit.offset, kSectorSize}, 'f');
@@ -165,7 +165,7 @@ TEST_F(IncompleteHomeTest, ErasedBypassedHomeIsReportedAndCanBeAbandoned) {
   EXPECT_EQ(ReadSector(kDamagedUnit.offset), "f");
 }
 
-TEST_F(IncompleteHomeTest, BypassedHomeCatchesUpOnceItsFilesReturn) {
+TEST_F(PartialHomeTest, FailedHomeCatchesUpOnceItsFilesReturn) {
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   const VirtualStorage::Snapshot snapshot = GetStorage(2).TakeSnapshot();
   RemoveNode(1);
@@ -178,7 +178,7 @@ TEST_F(IncompleteHomeTest, BypassedHomeCatchesUpOnceItsFilesReturn) {
   EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
 }
 
-TEST_F(IncompleteHomeTest, ReplacementWithADamagedTablePageIsNoVerifiedCopy) {
+TEST_F(PartialHomeTest, TargetWithADamagedTablePageIsNoVerifiedCopy) {
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   // The scrub ends with a checkpoint, which writes the page.
   const Duration scrub_period = std::exchange(config_.node.scrub_period, 1min);
@@ -205,7 +205,7 @@ TEST_F(IncompleteHomeTest, ReplacementWithADamagedTablePageIsNoVerifiedCopy) {
   EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
 }
 
-TEST_F(IncompleteHomeTest, LostSectorsOfAPartlyWrittenUnitDoNotBecomeZerosInAFailover) {
+TEST_F(PartialHomeTest, LostSectorsOfAPartlyWrittenUnitDoNotBecomeZerosInAFailover) {
   Write({kDamagedUnit.offset, kSectorSize}, 'f');
   metadata_.SetFaults({.is_unavailable = true});
   RemoveNode(2);
@@ -219,7 +219,7 @@ TEST_F(IncompleteHomeTest, LostSectorsOfAPartlyWrittenUnitDoNotBecomeZerosInAFai
   EXPECT_EQ(ReadSector(kDamagedUnit.offset), "f");
 }
 
-TEST_F(IncompleteHomeTest, PartialWritesToTheDamagedUnitDoNotPinTheLogs) {
+TEST_F(PartialHomeTest, PartialWritesToTheDamagedUnitDoNotPinTheLogs) {
   for (const uint64_t sector_index : {1, 3}) {
     Write({kDamagedUnit.offset + (sector_index * kSectorSize), kSectorSize}, 'f');
     ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
@@ -231,7 +231,7 @@ TEST_F(IncompleteHomeTest, PartialWritesToTheDamagedUnitDoNotPinTheLogs) {
   EXPECT_EQ(Read({kDamagedUnit.offset, 5 * kSectorSize}), "bfbfb");
 }
 
-TEST_F(IncompleteHomeTest, ReadsAndCatchUpIgnoreTheAbsentSectorsOfAReplacement) {
+TEST_F(PartialHomeTest, ReadsAndCatchUpIgnoreTheOmittedSectorsOfATarget) {
   const ByteRange range{kDamagedUnit.offset, 3 * kSectorSize};
   Write({range.offset + kSectorSize, kSectorSize}, 'f');
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
@@ -245,7 +245,7 @@ TEST_F(IncompleteHomeTest, ReadsAndCatchUpIgnoreTheAbsentSectorsOfAReplacement) 
   EXPECT_EQ(Read(range), "bfb");
 }
 
-TEST_F(IncompleteHomeTest, ChainOfBypassedHomesSurvivesTheLossOfTheReadableHome) {
+TEST_F(PartialHomeTest, TwoFailedHomesSurviveTheLossOfTheReadableHome) {
   Write({0, 2 * kSectorSize}, 'f');
   Write({kCopiedUnit.offset, kSectorSize}, 'f');
   Write({kMiB, kMiB}, 0);
@@ -265,7 +265,7 @@ TEST_F(IncompleteHomeTest, ChainOfBypassedHomesSurvivesTheLossOfTheReadableHome)
   EXPECT_EQ(Read({kCopiedUnit.offset, 1024}) + Read({(2 * kMiB) - 512, 1024}), "fc0h");
 }
 
-TEST_F(IncompleteHomeTest, RollbackOfAReplacementDoesNotMakeFilledSectorsZeros) {
+TEST_F(PartialHomeTest, RollbackOfATargetDoesNotMakeFilledSectorsZeros) {
   // Only node 7 has the second unit, so node 6 stays incomplete until it returns.
   Write(kCopiedUnit, 'd');
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
@@ -286,7 +286,26 @@ TEST_F(IncompleteHomeTest, RollbackOfAReplacementDoesNotMakeFilledSectorsZeros) 
   EXPECT_EQ(Read({kDamagedUnit.offset, 2 * kSectorSize}), "fb");
 }
 
-TEST_F(IncompleteHomeTest, ChainOfBypassedHomesIsCopiedWhileTheReadableHomeIsDown) {
+TEST_F(PartialHomeTest, RollbackOfAGainWithoutAHigherWatermarkIsDetected) {
+  // The target stays partial, and gains kDamagedUnit while the volume is idle.
+  Write({kMiB, kUnitSize}, 'd');
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  CorruptSector(1, 'd');
+  KillNode(7);
+  SetSecondHome(6);
+  world_.RunFor(5min);
+  const HomeRecord before = GetStoredHome(6);
+  const VirtualStorage::Snapshot snapshot = GetStorage(6).TakeSnapshot();
+  StartNode(2);
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(6).held_ranges != before.held_ranges; }, 5min));
+  ASSERT_EQ(GetStoredHome(6).watermark, before.watermark);
+  KillNode(6);
+  GetStorage(6).RestoreSnapshot(snapshot);
+  StartNode(6);
+  EXPECT_TRUE(WaitUntil([&] { return CountProbeHits("extent_store.stale_write_stamp") > 0; }));
+}
+
+TEST_F(PartialHomeTest, TwoFailedHomesAreCopiedWhileTheReadableHomeIsDown) {
   ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
   KillNode(7);
   SetSecondHome(6);
@@ -299,11 +318,11 @@ TEST_F(IncompleteHomeTest, ChainOfBypassedHomesIsCopiedWhileTheReadableHomeIsDow
   EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "bh");
 }
 
-// The readable home is down, and its bypassed partner cannot catch up one unit.
-class DamagedReplacementTest : public IncompleteHomeTest {
+// The readable home is down, and its returned partner cannot catch up one unit.
+class DamagedTargetTest : public PartialHomeTest {
  protected:
   void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(IncompleteHomeTest::SetUp());
+    ASSERT_NO_FATAL_FAILURE(PartialHomeTest::SetUp());
     Write(kCopiedUnit, 'd');
     ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
     CorruptSector(7, 'd');
@@ -313,7 +332,7 @@ class DamagedReplacementTest : public IncompleteHomeTest {
   }
 };
 
-TEST_F(DamagedReplacementTest, OnlyReadsOfTheDamagedUnitWait) {
+TEST_F(DamagedTargetTest, OnlyReadsOfTheDamagedUnitWait) {
   const auto read = Send(ReadVolumeRequest{.range = kCopiedUnit});
   EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(2 * kMiB), "be");
   world_.RunFor(1min);
@@ -322,10 +341,22 @@ TEST_F(DamagedReplacementTest, OnlyReadsOfTheDamagedUnitWait) {
   EXPECT_EQ(world_.RunToCompletion(read).value().data.ToString(), std::string(kUnitSize, 'd'));
 }
 
-// An expected failure for journal/bug-bad-sector-blocks-catch-up.md.
-TEST_F(DamagedReplacementTest, BypassedHomeCatchesUpTheOtherUnits) {
-  const bool is_readable = WaitUntil([&] { return GetStoredHome(2).is_readable; }, 10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+TEST_F(DamagedTargetTest, ReturnedHomeRegainsTheOtherUnitsAndPinsNoRecord) {
+  const auto list_missing_ranges = [&] {
+    return RangeSet({{0, record_.size}})
+        .Subtract(RangeSet(UnpackRanges(GetStoredHome(2).held_ranges.value_or(PackedRanges()))))
+        .ranges();
+  };
+  ASSERT_TRUE(WaitUntil([&] { return list_missing_ranges() == std::vector{kCopiedUnit}; }, 10min));
+  // The controller replaces the failed home of the placement.
+  record_.runs[0].disks[0] = {6, 0};
+  GetView(2).reclaim_mode = GetView(6).reclaim_mode = ReclaimMode::kEager;
+  StoreRecord();
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('f'));
+  StartNode(1);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(6));
+  EXPECT_EQ(ReadSector(kDamagedUnit.offset) + ReadSector(kCopiedUnit.offset) + ReadSector(2 * kMiB),
+            "bdf");
 }
 
 }  // namespace

@@ -4,12 +4,13 @@
 namespace spindown::manager {
 namespace {
 
-// Node 2 has failed but may return, so its replacement on node 7 takes reclaim and gets no copy.
-class ReplacementTest : public ManagerFixture {
+// Node 2 has failed but may return, so the target on node 7 gains only the pinned ranges.
+class RangeReleaserTest : public ManagerFixture {
  protected:
   static constexpr uint64_t kUnitSize = 64 * kKiB;
 
   void SetUp() override {
+    racks_ = {{1, "a"}, {2, "b"}, {3, "a"}, {4, "b"}, {5, "b"}, {6, "a"}, {7, "b"}};
     StartCluster();
     for (uint64_t offset = 0; offset < kRunSize; offset += kMiB) {
       Write({offset, 2 * kUnitSize}, 'a');
@@ -50,7 +51,7 @@ class ReplacementTest : public ManagerFixture {
     EXPECT_EQ(Read({2 * kMiB, 512}) + Read({3 * kMiB, 512}), "0a");
   }
 
-  void BypassLostHome() {
+  void ReleaseChangedRanges() {
     config_.manager.max_map_entry_count = 8;
     SetSecondHome(7);
     WriteChanges();
@@ -61,8 +62,8 @@ class ReplacementTest : public ManagerFixture {
   }
 };
 
-TEST_F(ReplacementTest, CopyKeepsTheReclaimedWrites) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, CopyKeepsTheReclaimedWrites) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   EXPECT_EQ(GetReport().intact_home_count, 1);
   const HomeId next_home_id = GetStoredState().next_home_id;
   FailOver();
@@ -73,8 +74,8 @@ TEST_F(ReplacementTest, CopyKeepsTheReclaimedWrites) {
   ExpectChanges();
 }
 
-TEST_F(ReplacementTest, ReturningHomeGetsOnlyTheChangedRanges) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, ReturningHomeGetsOnlyTheChangedRanges) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   StartNode(2);
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(2); }));
   EXPECT_LT(CountAccesses(2, IoPriority::kBackground), 8);
@@ -84,12 +85,12 @@ TEST_F(ReplacementTest, ReturningHomeGetsOnlyTheChangedRanges) {
   ExpectChanges();
 }
 
-TEST_F(ReplacementTest, BypassedHomeAndReplacementSurviveTheLossOfTheReadableHome) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, FailedHomeAndTargetSurviveTheLossOfTheReadableHome) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   RemoveNode(1);
   FailOver();
   GetView(2).may_return = false;
-  EXPECT_EQ(Read(kBlock), "abaaaaaa");  // The replacement has this unit.
+  EXPECT_EQ(Read(kBlock), "abaaaaaa");  // The target has this unit.
   const auto read = Send(ReadVolumeRequest{.range = {3 * kMiB, 512}});
   world_.RunFor(2min);
   EXPECT_FALSE(read.is_ready());
@@ -98,20 +99,19 @@ TEST_F(ReplacementTest, BypassedHomeAndReplacementSurviveTheLossOfTheReadableHom
   ExpectChanges();
 }
 
-TEST_F(ReplacementTest, EmptiedReplacementDoesNotMakeTheBypassedHomeReadable) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, EmptiedTargetIsNoSourceOfTheReturningHome) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   KillNode(7);
   GetStorage(7).EraseAllFiles();
   StartNode(7);
   StartNode(2);
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(7); }));
-  EXPECT_EQ(CountProbeHits("manager.home_caught_up"), 0);
   KillNode(1);
   ExpectChanges();
 }
 
-TEST_F(ReplacementTest, RollbackToTheIncompleteStateIsDetected) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, RollbackToTheIncompleteStateIsDetected) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   const VirtualStorage::Snapshot snapshot = GetStorage(7).TakeSnapshot();
   GetView(2).may_return = false;
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(7); }));
@@ -121,8 +121,8 @@ TEST_F(ReplacementTest, RollbackToTheIncompleteStateIsDetected) {
   EXPECT_TRUE(WaitUntil([&] { return CountProbeHits("manager.stale_home") > 0; }));
 }
 
-TEST_F(ReplacementTest, FailedReplacementStaysUntilItsSuccessorIsComplete) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, FailedTargetStaysUntilItsSuccessorIsComplete) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   KillNode(7);
   SetSecondHome(6);
   world_.RunFor(1min);
@@ -132,10 +132,10 @@ TEST_F(ReplacementTest, FailedReplacementStaysUntilItsSuccessorIsComplete) {
   ExpectChanges();
 }
 
-TEST_F(ReplacementTest, MigrationOfTheReadableHomeKeepsTheBypassedOne) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, MigrationOfTheReadableHomeKeepsTheOnlyCopyOfASecondRack) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   KillNode(7);
-  record_.runs[0].disks[0] = {6, 0};
+  record_.runs[0].disks[0] = {6, 0};  // In the rack of node 1.
   StoreRecord();
   GetView(6).reclaim_mode = ReclaimMode::kEager;
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(6); }));
@@ -143,52 +143,41 @@ TEST_F(ReplacementTest, MigrationOfTheReadableHomeKeepsTheBypassedOne) {
   EXPECT_TRUE(FindHome(2));
 }
 
-TEST_F(ReplacementTest, SmallBacklogLeavesTheLostHomeReadable) {
+TEST_F(RangeReleaserTest, SmallBacklogLeavesTheLostHomeReadable) {
   SetSecondHome(7);
   WriteChanges();
   world_.RunFor(5min);
   EXPECT_TRUE(IsReadable(2));
 }
 
-TEST_F(ReplacementTest, CatchUpSkipsAnOutdatedReplacement) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
-  KillManager();
-  // The first replacement is on the machine of the readable home, which is then erased.
-  VolumeState state = GetStoredState();
-  HomeRecord replacement = FindHome(7).value_or(HomeRecord());
-  replacement.id = state.next_home_id++;
-  replacement.disk = {1, 0};
-  state.runs[0].homes.insert(state.runs[0].homes.begin(), replacement);
-  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
-  KillNode(1);
-  GetStorage(1).EraseAllFiles();
-  StartNode(1);
+TEST_F(RangeReleaserTest, ReturningHomeIsOverwrittenOnlyOnceASecondJournalHasItsReleases) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
+  bool is_journal_available = false;
+  replicate_volume_record_ = [&](VolumeId) -> Task<Result<>> {
+    if (is_journal_available) co_return {};
+    co_return MakeError(ErrorCode::kUnavailable, "no journal");
+  };
+  FailOver();
   StartNode(2);
-  StartManager();
-  ASSERT_TRUE(WaitUntil([&] { return IsReadable(2); }));
-  ExpectChanges();
+  world_.RunFor(2min);
+  EXPECT_EQ(CountAccesses(2, IoPriority::kUrgentReclaim), 0);
+  EXPECT_FALSE(IsReadable(2));
+  is_journal_available = true;
+  EXPECT_TRUE(WaitUntil([&] { return IsReadable(2); }));
+  KillManager();
 }
 
-TEST_F(ReplacementTest, CatchUpRepairsAUnitThatACatchUpFromAnotherReplacementHasTorn) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
-  KillManager();
-  VolumeState state = GetStoredState();
-  HomeRecord& replacement = state.runs[0].homes.emplace_back(GetStoredHome(7));
-  replacement.id = state.next_home_id++;
-  replacement.disk = {6, 0};
-  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
-  KillNode(6);
-  CorruptSector(2, 'a', kUnitSize / kSectorSize);  // Node 7 lacks this unit.
-  GetView(2).reclaim_mode = ReclaimMode::kEager;
+TEST_F(RangeReleaserTest, ReturningHomeRepairsATornUnitOfAReleasedRange) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
+  CorruptSector(2, 'a', kUnitSize / kSectorSize);
   StartNode(2);
-  StartManager();
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(2) && GetReport().intact_home_count >= 2; }));
   for (const NodeId node : {1, 7}) KillNode(node);
   EXPECT_EQ(Read({kUnitSize, 512}), "a");
 }
 
-TEST_F(ReplacementTest, ReadsUseEachHomeOfAChainOnlyWhereItIsCurrent) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, ReadsUseEachPartialHomeOnlyWhereItIsCurrent) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   Write({4 * kMiB, 1024}, 'd');
   ASSERT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }));
   KillNode(7);
@@ -206,17 +195,18 @@ TEST_F(ReplacementTest, ReadsUseEachHomeOfAChainOnlyWhereItIsCurrent) {
   EXPECT_EQ(Read({4 * kMiB, 1536}), "eda");
 }
 
-TEST_F(ReplacementTest, FailoverAfterTheCommitOfASecondBypassCausesNoStaleRead) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, FailoverAfterTheCommitOfASecondReleaseCausesNoStaleRead) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   config_.manager.max_map_entry_count = 1000;
   KillNode(7);
+  GetView(7).may_return = true;
   GetView(6).reclaim_mode = ReclaimMode::kEager;
   SetSecondHome(6);
+  world_.RunFor(1min);
+  const std::optional<PackedRanges> held_ranges = GetStoredHome(2).held_ranges;
   for (const uint64_t offset : {4 * kMiB, 5 * kMiB, 6 * kMiB}) Write({offset, 512}, 'e');
-  world_.RunFor(5min);
   metadata_.SetFaults({.should_drop_commit_responses = true});
-  config_.manager.max_map_entry_count = 8;
-  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).bypassed_watermark.has_value(); }));
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(2).held_ranges != held_ranges; }));
   KillManager();
   metadata_.SetFaults({});
   RemoveNode(1);
@@ -230,8 +220,8 @@ TEST_F(ReplacementTest, FailoverAfterTheCommitOfASecondBypassCausesNoStaleRead) 
   EXPECT_EQ(world_.RunToCompletion(read).value().data.ToString().front(), 'e');
 }
 
-TEST_F(ReplacementTest, AcceptedLogLossKeepsTheBypassedCopyOfAnErasedHome) {
-  ASSERT_NO_FATAL_FAILURE(BypassLostHome());
+TEST_F(RangeReleaserTest, AcceptedLogLossKeepsThePartialCopiesOfAnErasedHome) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   KillManager();
   for (const NodeId node : {1, 3, 4}) {
     KillNode(node);
@@ -248,7 +238,7 @@ TEST_F(ReplacementTest, AcceptedLogLossKeepsTheBypassedCopyOfAnErasedHome) {
   ExpectChanges();
 }
 
-TEST_F(ReplacementTest, UnnoticedCrashOfTheReadableHomePermitsNoBypass) {
+TEST_F(RangeReleaserTest, UnnoticedCrashOfTheReadableHomePermitsNoRelease) {
   SetSecondHome(7);
   WriteChanges();
   world_.RunFor(5min);
