@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from spindown_cinder.api_client import JsonObject
 
 PREFIX = "spindown:"
-VOLUME_CLASSES = ("standard", "latency", "archive")
 MIN_BANDWIDTH_LIMIT_BYTES = 128 * 1024
 
 
@@ -29,7 +28,7 @@ class VolumeSettings:
 
 
 def parse_settings(extra_specs: Mapping[str, str], qos_specs: Mapping[str, str]) -> VolumeSettings:
-    """Raise ValueError for an unknown key or an invalid value. An extra spec overrides QoS."""
+    """Raise ValueError for an unknown key or an invalid number. An extra spec overrides QoS."""
     values = {
         "class": "standard",
         "replicas": "2",
@@ -47,7 +46,6 @@ def parse_settings(extra_specs: Mapping[str, str], qos_specs: Mapping[str, str])
         if not is_valid:
             raise ValueError(f"invalid {PREFIX}{name}={values[name]!r}: expected {expected}")
 
-    check_value("class", values["class"] in VOLUME_CLASSES, ", ".join(VOLUME_CLASSES))
     check_value("replicas", values["replicas"] in ("2", "3"), "2 or 3")
     check_value("iops_limit", values["iops_limit"].isdecimal(), "an unsigned integer")
     bandwidth = values["bandwidth_limit_bytes"]

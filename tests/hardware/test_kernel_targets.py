@@ -1,9 +1,27 @@
 """Exports over NVMe/TCP and iSCSI. Only the guest's kernel is configured."""
 
+import shlex
+import sys
+from pathlib import Path
+
 import pytest
-from harness.commands import run_spindown
+from harness.commands import REPOSITORY_ROOT, run_spindown
+from harness.guest import run_peer_guest, run_tests_in_guest
 
 NQN_OPTION = "--initiator=nqn.2027-01.invalid.test:a"
+
+
+@pytest.mark.parametrize("file_name", ["test_exports.py", "test_cinder_attachment.py"])
+def test_targets_in_guest(file_name, tmp_path):
+    run_tests_in_guest(Path(__file__).with_name("guest") / file_name, tmp_path)
+
+
+def test_failover_between_two_guests(tmp_path):
+    python_path = f"PYTHONPATH={REPOSITORY_ROOT}/tests"
+    command = shlex.join(["env", python_path, sys.executable, "-m", "harness.peer_export_host"])
+    with run_peer_guest(command, tmp_path / "peer") as link:
+        test_path = Path(__file__).with_name("guest") / "test_export_failover.py"
+        run_tests_in_guest(test_path, tmp_path, link)
 
 
 @pytest.mark.parametrize(

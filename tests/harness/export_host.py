@@ -102,6 +102,11 @@ def remove_exports() -> None:
     assert list_export_names() == [] and list_kernel_objects() == []
 
 
+def limit_etcd_threads() -> None:
+    """Go's idle threads would spin on the emulated processors."""
+    os.environ["GOMAXPROCS"] = "1"
+
+
 class ExportHost:
     def __init__(self, cluster: Cluster) -> None:
         assert is_guest(), "an export changes the kernel's configuration"
@@ -156,5 +161,8 @@ class ExportHost:
         shutil.copytree(STATE_DIRECTORY, backup)
         remove_exports()
         Path("/run/spindown-exports").rmdir()
+        for name in ("iscsi", "core/iblock_0"):
+            if (directory := Path("/sys/kernel/config/target", name)).exists():
+                directory.rmdir()
         run_program("modprobe", "--remove", *modules)
         backup.replace(STATE_DIRECTORY)

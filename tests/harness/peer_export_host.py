@@ -57,8 +57,8 @@ def main() -> None:
     configure_link(PEER_ADDRESS)
     with socket.create_server((PEER_ADDRESS, SETUP_PORT)) as listener:
         setup = json.loads(listener.accept()[0].makefile().readline())
-    for port in setup["ports"]:
-        start_relay("127.0.0.1", CLUSTER_ADDRESS, port)
+    for host, port in setup["addresses"]:
+        start_relay(host, CLUSTER_ADDRESS, port)
     Path("/run/token").write_text(setup["token"])
     cluster = [f"--endpoint={setup['endpoint']}", "--token-file=/run/token"]
     exported_names = set()

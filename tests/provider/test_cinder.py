@@ -157,7 +157,8 @@ def check_volume_types(cloud):
     triple = cloud.create_volume(snapshot_id=snapshot.id, volume_type=triple_type.name)
     assert [cloud.get_backend_volume(triple)[name] for name in fields] == ["standard", 3, 0, 0]
 
-    invalid = cloud.client.volumes.create(1, volume_type=cloud.create_type(iops_limit="x").name)
+    invalid_type = cloud.create_type(**{"class": "fast"})
+    invalid = cloud.client.volumes.create(1, volume_type=invalid_type.name)
     wait_for_status(invalid, "error")
     assert f"volume-{invalid.id}" not in cloud.list_backend_names()
     delete_resource(invalid)

@@ -33,7 +33,7 @@ def test_extra_specs_override_qos():
 
 @pytest.mark.parametrize(
     "key, value",
-    [("klass", "archive"), ("class", "fast"), ("replicas", "1"), ("bandwidth_limit_bytes", "1")],
+    [("klass", "archive"), ("replicas", "1"), ("bandwidth_limit_bytes", "1")],
 )
 def test_invalid_extra_spec_is_named(key, value):
     with pytest.raises(ValueError, match=key):

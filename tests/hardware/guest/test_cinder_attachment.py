@@ -91,6 +91,7 @@ def test_attach_migrate_extend_and_detach(export_host, protocol, connector_class
     properties = transport.add_client(name, client, secret)["data"]
     connector = connector_class(root_helper="")
     device_info = connector.connect_volume(properties)
+    properties["device_path"] = device_info["path"]  # As in Nova.
     device = Path(device_info["path"])
     transport.remove_client(name, source_client, is_forced=False)
     write_device(device, DATA)

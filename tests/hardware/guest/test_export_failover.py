@@ -13,6 +13,7 @@ from harness.commands import run_program
 from harness.export_host import (
     CLUSTER_OPTIONS,
     connect_nvme,
+    limit_etcd_threads,
     read_device,
     wait_for_nvme_device,
     write_device,
@@ -37,18 +38,20 @@ NEW_DATA = b"n" * 4 * KIB
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     configure_link(CLUSTER_ADDRESS)
+    limit_etcd_threads()
     cluster = start_module_cluster(**CLUSTER_OPTIONS)
     endpoint = cluster.get_status()["leader_url"]
-    ports = [cluster.base_port, urlsplit(endpoint).port]
-    for port in ports:
-        start_relay(CLUSTER_ADDRESS, "127.0.0.1", port)
+    url = urlsplit(endpoint)
+    addresses = [("127.0.0.1", cluster.base_port), (url.hostname, url.port)]
+    for host, port in addresses:
+        start_relay(CLUSTER_ADDRESS, host, port)
 
     def connect_to_peer():
         with suppress(OSError):
             return socket.create_connection((PEER_ADDRESS, SETUP_PORT))
 
     with wait_until(connect_to_peer, "the peer has booted", 400) as peer:
-        setup = {"ports": ports, "endpoint": endpoint, "token": cluster.get_token()}
+        setup = {"addresses": addresses, "endpoint": endpoint, "token": cluster.get_token()}
         peer.sendall(json.dumps(setup).encode() + b"\n")
     return cluster
 
@@ -78,20 +81,17 @@ def read_volume(cluster, name):
 def test_iscsi_paths_swap_their_states(cluster):
     exports = create_paths(cluster, "unit", "iscsi")
 
-    def run_tool(export, *command):
+    def read_serial(export):
+        """Return an empty string for a path that is not ready."""
         url = f"iscsi://{export['address']}/{export['target_name']}/0"
-        return run_program(*command, "-i", INITIATORS["iscsi"], url, exit_code=None)
+        arguments = ["--evpd=1", "--pagecode=128", "-i", INITIATORS["iscsi"], url]
+        return run_program("iscsi-inq", *arguments, exit_code=None).stdout.strip()
 
-    def list_usable_paths():
-        command = ["iscsi-test-cu", "--fail", "--test=SCSI.TestUnitReady"]
-        return [run_tool(export, *command).returncode == 0 for export in exports]
-
-    serials = {run_tool(export, "iscsi-inq", "-e", 1, "-c", 128).stdout for export in exports}
-    assert len(serials) == 1 and exports[0]["uuid"] in serials.pop()
-    assert list_usable_paths() == [True, False]
+    serial = f"Unit Serial Number:[{exports[0]['uuid']}]"
+    assert list(map(read_serial, exports)) == [serial, ""]
     cluster.run("volume", "export", "unit", "--take-over")
     sync_peer(cluster, "unit")
-    assert list_usable_paths() == [False, True]
+    assert list(map(read_serial, exports)) == ["", serial]
 
 
 def test_nvme_write_on_a_fenced_path_completes_on_the_new_one(cluster):
