@@ -32,6 +32,7 @@ connections before it kills `qemu-nbd`. LIO cannot do that, because closing a se
 
 ## What failed
 
+- The guests are slow because each idle etcd member takes 70% of an emulated processor. `GOMAXPROCS=1` showed no gain on a loaded host.
 - `dmsetup --noudevsync` created no node in `/dev/mapper` without udev. The targets get `/dev/dm-N`, found through sysfs.
   `--noudevrules` was meant to stop the host from probing a tenant's data; a udev rule does that now.
 - Three of three reservation tests of `iscsi-test-cu` failed with NOT READY. LIO needs `DBROOT/pr`, which the prototype had created by hand.

@@ -11,9 +11,16 @@ from harness.guest import run_peer_guest, run_tests_in_guest
 NQN_OPTION = "--initiator=nqn.2027-01.invalid.test:a"
 
 
-@pytest.mark.parametrize("file_name", ["test_exports.py", "test_cinder_attachment.py"])
-def test_targets_in_guest(file_name, tmp_path):
-    run_tests_in_guest(Path(__file__).with_name("guest") / file_name, tmp_path)
+@pytest.mark.parametrize(
+    "file_name, selection",
+    [
+        ("test_exports.py", "not iscsi"),
+        ("test_exports.py", "iscsi"),
+        ("test_cinder_attachment.py", ""),
+    ],
+)
+def test_targets_in_guest(file_name, selection, tmp_path):
+    run_tests_in_guest(Path(__file__).with_name("guest") / file_name, tmp_path, selection=selection)
 
 
 def test_failover_between_two_guests(tmp_path):

@@ -102,11 +102,6 @@ def remove_exports() -> None:
     assert list_export_names() == [] and list_kernel_objects() == []
 
 
-def limit_etcd_threads() -> None:
-    """Go's idle threads would spin on the emulated processors."""
-    os.environ["GOMAXPROCS"] = "1"
-
-
 class ExportHost:
     def __init__(self, cluster: Cluster) -> None:
         assert is_guest(), "an export changes the kernel's configuration"

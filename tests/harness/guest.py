@@ -118,9 +118,12 @@ def run_peer_guest(command: str, work_directory: Path) -> Iterator[str]:
             guest.kill()
 
 
-def run_tests_in_guest(test_path: Path, work_directory: Path, link: str | None = None) -> None:
-    """Assert that pytest passes on test_path inside a guest."""
-    pytest = shlex.join([sys.executable, "-m", "pytest", "--color=no", "-x", str(test_path)])
+def run_tests_in_guest(
+    test_path: Path, work_directory: Path, link: str | None = None, selection: str = ""
+) -> None:
+    """Assert that pytest passes on test_path inside a guest. selection is its option -k."""
+    options = ["--color=no", "-x", "-k", selection]
+    pytest = shlex.join([sys.executable, "-m", "pytest", *options, str(test_path)])
     arguments = build_qemu_command(work_directory, pytest, link)
     for _ in range(MAX_BOOT_COUNT):
         console = run_program(*arguments).stdout

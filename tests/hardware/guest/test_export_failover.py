@@ -13,7 +13,6 @@ from harness.commands import run_program
 from harness.export_host import (
     CLUSTER_OPTIONS,
     connect_nvme,
-    limit_etcd_threads,
     read_device,
     wait_for_nvme_device,
     write_device,
@@ -38,7 +37,6 @@ NEW_DATA = b"n" * 4 * KIB
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     configure_link(CLUSTER_ADDRESS)
-    limit_etcd_threads()
     cluster = start_module_cluster(**CLUSTER_OPTIONS)
     endpoint = cluster.get_status()["leader_url"]
     url = urlsplit(endpoint)
