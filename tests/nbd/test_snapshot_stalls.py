@@ -85,6 +85,21 @@ def test_writes_are_offloaded_after_a_backup(start_cluster, tmp_path):
             raise AssertionError(f"the write to unit {offset // UNIT_SIZE} timed out")
 
 
+def test_write_passes_the_reads_of_its_connection_that_wait_for_a_boot(start_cluster):
+    cluster = start_cluster(
+        settings={"node.cache_size": 0, "manager.request_timeout_seconds": 86400}
+    )
+    create_volumes(cluster)
+    power_off_archive(cluster)
+
+    connection = cluster.connect("archive")
+    read_count = 3000
+    for _ in range(read_count):
+        connection.aio_pread(nbd.Buffer(512), ARCHIVE_SIZE - 512)
+    assert wait_for_reply(connection, start_write(connection, 0))
+    assert connection.aio_in_flight() == read_count
+
+
 def test_trims_of_unallocated_space_do_not_stall_a_write(start_cluster):
     # The trims cause 8,192 batches of commits, whose duration the simulated rotation determines.
     cluster = start_cluster(
