@@ -29,7 +29,7 @@ repair that the policy failed to plan.
 | Mark the node `failed` when its BMC is silent | Rejected from the code: a failed node with a silent BMC counts as powered, so an outage of the management network under a cap would power off working servers. The state is also lost with the leader. |
 | **Store a separate finding in the node's record** | It changes only the count of copies, placement and repair. |
 | Rely on the BMC alone | A BMC outlives a dead main board and dead disks. |
-| **Boot each server after 72 hours** | A check takes under 90 s in `OffServerTest`. At 120 W and 12 spin-ups that is under 4 Wh by calculation, or 0.5% of the 720 Wh that the server draws while it is off. |
+| **Boot each server after 72 hours** ([later 11](slow-parts.md#disks-of-servers-that-are-off)) | A check takes under 90 s in `OffServerTest`. At 120 W and 12 spin-ups that is under 4 Wh by calculation, or 0.5% of the 720 Wh that the server draws while it is off. |
 
 The fault simulation found a further case in its first 2,000 seeds: a boot that registers and dies before its first
 heartbeat left the node `off` for the leader, and `on` in etcd, so nothing monitored it.
