@@ -80,15 +80,16 @@ IoRing::~IoRing() {
   io_uring_queue_exit(ring_.get());
 }
 
-Task<> IoRing::Execute(int descriptor, std::span<FileOperation> operations, Order order) {
-  if (!ring_) {
-    co_await loop_.WaitForEndOfIteration();
-    for (FileOperation& operation : operations) {
-      const ssize_t result = CallBlocking(descriptor, operation);
-      operation.result = result < 0 ? -errno : result;
-    }
-    co_return;
+Task<> IoRing::ExecuteBlocking(int descriptor, std::span<FileOperation> operations) {
+  co_await loop_.WaitForEndOfIteration();
+  for (FileOperation& operation : operations) {
+    const ssize_t result = CallBlocking(descriptor, operation);
+    operation.result = result < 0 ? -errno : result;
   }
+}
+
+Task<> IoRing::Execute(int descriptor, std::span<FileOperation> operations, Order order) {
+  if (!ring_) co_return co_await ExecuteBlocking(descriptor, operations);
   while (!operations.empty()) {
     const size_t count = std::min(operations.size(), kMaxBatchSize);
     if (co_await ExecuteBatch(descriptor, operations.first(count), order)) {

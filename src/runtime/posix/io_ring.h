@@ -44,6 +44,8 @@ class IoRing {
   // because the kernel uses the buffers in its frame.
   void Spawn(Task<> task) { tasks_.Spawn(std::move(task)); }
   Task<> Execute(int descriptor, std::span<FileOperation> operations, Order order);
+  // Like Execute, but in order and on the thread of the event loop.
+  Task<> ExecuteBlocking(int descriptor, std::span<FileOperation> operations);
 
  private:
   struct Batch {
