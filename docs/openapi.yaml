@@ -1608,6 +1608,7 @@ components:
         home_count: {type: integer}
         placed_bytes: {type: integer}
         capacity_bytes: {type: integer}
+        is_log_device: {type: boolean, description: A flash device that holds a log and no homes.}
         live_log_bytes: {type: integer}
         log_fill_fraction: {type: number}
         is_slow: {type: boolean, description: "It is slower than its peers, and is avoided."}

@@ -64,6 +64,10 @@ struct DeviceInfo {
   uint32_t queue_depth = 32;  // The most commands that may be outstanding.
   AccessCosts access;
   PowerCosts power;
+  // Nonzero for a flash device that holds a log of this size, takes no homes and never sleeps.
+  uint64_t dedicated_log_size = 0;
+
+  bool is_log_device() const { return dedicated_log_size > 0; }
   bool operator==(const DeviceInfo&) const = default;
 };
 

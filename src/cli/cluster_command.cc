@@ -113,8 +113,8 @@ Result<ClusterDirectory> CreateCluster(const UpOptions& options) {
 Result<> CheckConfigChange(const ClusterDirectory& directory, const Config& saved,
                            const Config& changed) {
   const auto get_layout = [](const Config& config) {
-    return std::tie(config.node.disk_count, config.disk.profile, config.disk.capacity,
-                    config.disk.log_capacity, config.disk.extent_size);
+    return std::tie(config.node.disk_count, config.node.has_flash_log, config.disk.profile,
+                    config.disk.capacity, config.disk.log_capacity, config.disk.extent_size);
   };
   if (get_layout(changed) != get_layout(saved)) {
     return MakeError(ErrorCode::kConflict,

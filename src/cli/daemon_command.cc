@@ -48,6 +48,10 @@ void AddNodeDaemon(Command group) {
       .AddOption("--device", options.device_paths,
                  "Formatted SCSI disks, in any order. Default: simulated disks.")
       .SetValueName("DEVICE");
+  command
+      .AddOption("--log-device", options.log_device_path,
+                 "Formatted flash device, SCSI or NVMe, that holds only a log.")
+      .SetValueName("DEVICE");
   options.config.AddShorthand(command, "--disks", "node.disk_count");
 }
 

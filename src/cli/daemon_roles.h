@@ -24,6 +24,7 @@ struct NodeDaemonOptions : DaemonOptions {
   std::string bmc_url;
   std::string system_uuid;
   std::vector<std::string> device_paths;
+  std::string log_device_path;
   bool should_take_over = false;
 };
 

@@ -89,13 +89,14 @@ Result<> ReplaceDisk(const ReplaceOptions& options) {
 Result<> FormatDisk(const FormatOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const ScsiDrive drive, ScsiDrive::Open(options.device_path));
   SPINDOWN_RETURN_IF_ERROR(FormatDrive(drive, options.should_erase_cluster_data));
-  fmt::print("Formatted {}. Pass it to `spindown daemon node --device`.\n", drive.name());
+  fmt::print("Formatted {}. Pass it to `spindown daemon node {}`.\n", drive.name(),
+             drive.is_nvme() ? "--log-device" : "--device");
   return {};
 }
 
 void AddFormatCommand(Command group) {
   Command command =
-      group.AddSubcommand("format", "Erase a SCSI disk of this host for use by a node.");
+      group.AddSubcommand("format", "Erase a SCSI or NVMe device of this host for use by a node.");
   auto& options = command.BindAction(FormatDisk);
   command.AddOption("DEVICE", options.device_path, "A whole disk without a signature.").Require();
   command.AddFlag("--erase-cluster-data", options.should_erase_cluster_data,

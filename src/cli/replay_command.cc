@@ -31,12 +31,15 @@ Result<SyntheticOptions> FetchClusterSize(const ClientOptions& options) {
   if (disks.empty()) return MakeError(ErrorCode::kNoSpace, "the cluster has no disks");
   std::set<std::string> nodes;
   uint64_t home_capacity = UINT64_MAX;
+  size_t disk_count = 0;
   for (const ApiJson& disk : disks) {
+    if (disk.value("is_log_device", false)) continue;
+    ++disk_count;
     nodes.insert(disk.value("node", ""));
     home_capacity = std::min(home_capacity, disk.value("capacity_bytes", home_capacity));
   }
   return SyntheticOptions{.node_count = static_cast<uint32_t>(nodes.size()),
-                          .disks_per_node = static_cast<uint32_t>(disks.size() / nodes.size()),
+                          .disks_per_node = static_cast<uint32_t>(disk_count / nodes.size()),
                           .home_capacity = home_capacity};
 }
 

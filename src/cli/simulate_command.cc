@@ -167,6 +167,9 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
   if (options.backup_mode == "snapshot") scenario.backup_mode = BackupMode::kSnapshot;
   if (options.backup_mode == "incremental") scenario.backup_mode = BackupMode::kIncremental;
   if (options.model == "flow") {
+    if (scenario.config.node.has_flash_log) {
+      return MakeError(ErrorCode::kInvalidArgument, "node.flash_log requires --model requests");
+    }
     scenario.flow_step =
         options.flow_step_seconds
             ? *options.flow_step_seconds * 1s

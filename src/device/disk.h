@@ -40,7 +40,7 @@ class Disk {
 };
 
 struct DiskArrayOptions {
-  uint64_t log_size = 0;  // Of each disk.
+  uint64_t log_size = 0;  // Of each disk other than a log device.
   uint32_t max_concurrent_spin_ups = 0;
   Duration failure_timeout{};
   Duration target_read_latency{};
@@ -94,6 +94,9 @@ class DiskArray {
   class DeviceStack;
 
   DeviceStack& GetStack(uint32_t index) const;
+  uint64_t GetLogSize(const DeviceInfo& device) const {
+    return device.is_log_device() ? device.dedicated_log_size : options_.log_size;
+  }
 
   Runtime& runtime_;
   DiskArrayOptions options_;

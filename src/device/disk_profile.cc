@@ -19,6 +19,10 @@ constexpr uint64_t kDefaultLogPercent = 5;
 constexpr double kMinRotationRpm = 1000;
 constexpr double kMinTransferMibPerSecond = 1;
 constexpr double kSlotOffWatts = 0.1;
+constexpr uint64_t kFlashCapacity = 1000 * kGigabyte;
+constexpr uint64_t kFlashSizeInLogs = 24;
+constexpr double kFlashActiveWatts = 5;
+constexpr double kFlashIdleWatts = 2;
 
 struct NamedProfile {
   std::string_view name;
@@ -58,7 +62,31 @@ DeviceInfo DiskProfile::DescribeDevice() const {
   return {.capacity = capacity,
           .access = {rotation_time, track_seek_time, full_seek_time, transfer_bytes_per_second},
           .power = {active_watts, idle_watts, standby_watts, spin_up_watts, spin_up_time,
-                    spin_down_time, slot}};
+                    spin_down_time, slot},
+          .dedicated_log_size = is_log_device ? log_capacity : 0};
+}
+
+DiskProfile MakeLogDeviceProfile(uint64_t capacity) {
+  capacity = AlignDown(capacity, kRegionAlignment);
+  SPINDOWN_CHECK(capacity >= kLogDeviceHomeSize + kMinLogCapacity);
+  return {.capacity = capacity,
+          .log_capacity = capacity - kLogDeviceHomeSize,
+          .is_log_device = true,
+          .has_mechanics = false,
+          .transfer_bytes_per_second = kGigabyte,
+          .flash_access_time = 100us,
+          .active_watts = kFlashActiveWatts,
+          .idle_watts = kFlashIdleWatts,
+          .standby_watts = kFlashIdleWatts,
+          .spin_up_watts = kFlashIdleWatts};
+}
+
+DiskProfile ResolveDeviceProfile(const Config& config, uint32_t index) {
+  const DiskProfile disk = ResolveDiskProfile(config.disk);
+  if (index < config.node.disk_count) return disk;
+  // The device shrinks with the logs of a scaled-down server.
+  return MakeLogDeviceProfile(
+      std::min(kFlashCapacity, kLogDeviceHomeSize + (kFlashSizeInLogs * disk.log_capacity)));
 }
 
 uint64_t GetHomeRegionSize(const DiskConfig& config) {

@@ -33,6 +33,19 @@ TEST(DriveLabelTest, UnusedDrivesReplaceAbsentOnesBeforeTheyExtendTheArray) {
   EXPECT_EQ(label, (DriveLabel{7, 2, 1000, {"a", "d", "c", "e"}}));
 }
 
+TEST(DriveLabelTest, LogDeviceHasItsOwnCapacityAndIndex) {
+  const DriveLabel label{7, 1, 1000, {"a", "flash"}, 1, 300};
+  EXPECT_EQ(AssembleDrives({{"a", 1000}, {"flash", 300, {}, /*is_log_device=*/true}}), label);
+  // Neither kind of drive takes the vacant index of the other.
+  EXPECT_THAT(AssembleDrives({{"a", 1000, label}, {"b", 1000}})->wwns,
+              ElementsAre("a", "flash", "b"));
+  EXPECT_THAT(AssembleDrives({{"b", 999}, {"flash", 300, label}, {"new", 1000, {}, true}})->wwns,
+              ElementsAre("a", "flash"));
+  EXPECT_THAT(AssembleDrives({{"a", 1000, label}, {"new", 300, {}, true}})->wwns,
+              ElementsAre("a", "new"));
+  EXPECT_EQ(AssembleDrives({{"a", 1000, label}, {"small", 299, {}, true}}), label);
+}
+
 TEST(DriveLabelTest, InterruptedUpdateIsCompleted) {
   const DriveLabel updated{7, 2, 1000, {"a", "d", "c"}};
   EXPECT_EQ(AssembleDrives({{"d", 1000}, {"c", 1000, updated}}), updated);

@@ -45,7 +45,7 @@ Config DrawConfig(Random& random) {
   config.manager.read_ahead_size =
       DrawChoice<uint64_t>(random, {0, kSectorSize, 8 * kKiB, 64 * kKiB});
   config.manager.max_reclaim_mib_per_second = DrawChoice(random, {0.0, 0.0, 0.25});
-  config.manager.append_interval = DrawChoice<Duration>(random, {0ms, 0ms, 5ms});
+  config.node.has_flash_log = random.DrawBernoulli(0.125);
   config.manager.fences_newer_connections = random.DrawBernoulli(0.2);
   return config;
 }

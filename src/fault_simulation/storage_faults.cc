@@ -163,7 +163,7 @@ Task<> InsertForeignDisk(FaultState& state) {
 
 Task<> FailDisk(FaultState& state) {
   SimulatedServer& server = state.GetDamagedServer();
-  const uint32_t index = state.random.DrawBelow(state.cluster.config().node.disk_count);
+  const uint32_t index = state.random.DrawBelow(state.cluster.config().node.GetDeviceCount());
   const auto fault =
       DrawChoice<DiskFault>(state.random, {{.is_failed = true},
                                            {.is_spin_up_stuck = true},
@@ -177,8 +177,8 @@ Task<> FailDisk(FaultState& state) {
 // The sectors are in the first 2 MiB of either region, where its tables and most of its data are.
 Task<> InjectMediumErrors(FaultState& state) {
   SimulatedServer& server = state.GetDamagedServer();
-  const uint32_t index = state.random.DrawBelow(state.cluster.config().node.disk_count);
-  const DiskProfile profile = ResolveDiskProfile(state.cluster.config().disk);
+  const uint32_t index = state.random.DrawBelow(state.cluster.config().node.GetDeviceCount());
+  const DiskProfile profile = ResolveDeviceProfile(state.cluster.config(), index);
   const RegionLayout region =
       DiskLayout(profile.capacity, profile.log_capacity)
           .GetRegion(DrawChoice(state.random, {RegionKind::kLog, RegionKind::kHomes}),

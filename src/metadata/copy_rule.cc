@@ -60,6 +60,10 @@ bool IsLeaving(const NodeRecord& node, uint32_t disk_index) {
          std::ranges::count(node.retired_disks, disk_index) > 0;
 }
 
+bool IsLogDevice(const NodeRecord& node, uint32_t disk_index) {
+  return disk_index < node.devices.size() && node.devices[disk_index].is_log_device();
+}
+
 bool IsDestroyed(const NodeRecord& node, uint32_t disk_index) {
   return node.is_removed || std::ranges::count(node.destroyed_disks, disk_index) > 0;
 }

@@ -36,6 +36,8 @@ std::string FormatStorageUnit(StorageUnit unit);
 bool IsLeaving(const NodeRecord& node, uint32_t disk_index);
 // True if an operator has declared the disk destroyed, or its node is removed.
 bool IsDestroyed(const NodeRecord& node, uint32_t disk_index);
+// True if the disk takes no homes; see DeviceInfo::dedicated_log_size.
+bool IsLogDevice(const NodeRecord& node, uint32_t disk_index);
 // True from the preparation of a graceful restart until the next boot or power-off.
 bool IsRestartPending(const NodeRecord& node);
 // True if an operator may stop the node at any time, so that it permits no other node's stop.

@@ -10,6 +10,7 @@ namespace {
 uint64_t GetMinHomeCapacity(const DiskArray& disks, uint64_t extent_size, bool has_format2_size) {
   uint64_t capacity = UINT64_MAX;
   for (uint32_t index = 0; index < disks.GetDiskCount(); ++index) {
+    if (disks.GetDisk(index).GetInfo().is_log_device()) continue;
     const DiskLayout& layout = disks.GetDisk(index).GetLayout();
     std::optional<uint64_t> format2_size;
     if (has_format2_size) format2_size = layout.GetNominalSize(RegionKind::kHomes);

@@ -18,6 +18,18 @@ uint64_t SelectMaxGroupSize(const LoggerConfig& config, const DeviceInfo& device
   return device.access.GetPositioningTime() > 0s ? config.max_group_commit_size : kMaxGroupSize;
 }
 
+// A log device takes nearly all appends of its node, so it gets the share of all other disks.
+uint64_t GetMaxIndexSize(const NodeOptions& node, uint32_t disk_index) {
+  const uint32_t disk_count = node.disks.GetDiskCount();
+  const auto get_share_count = [&](uint32_t index) {
+    return node.disks.GetDisk(index).GetInfo().is_log_device() ? disk_count - 1 : 1;
+  };
+  uint32_t share_count = 0;
+  for (uint32_t index = 0; index < disk_count; ++index) share_count += get_share_count(index);
+  return node.runtime.memory.GetLimit(MemoryUse::kLogIndexes) / share_count *
+         get_share_count(disk_index);
+}
+
 template <typename T>
 Task<Result<T>> MakeFailedTask(Error error) {
   co_return std::unexpected(std::move(error));
@@ -37,8 +49,7 @@ LogService::LogService(LogServiceOptions options) : options_(std::move(options))
         .handle_state_change = [this, disk_index] { HandleStateChange(disk_index); },
         .max_group_size =
             SelectMaxGroupSize(node.config.logger, node.disks.GetDisk(disk_index).GetInfo()),
-        .max_index_size =
-            node.runtime.memory.GetLimit(MemoryUse::kLogIndexes) / node.disks.GetDiskCount()}));
+        .max_index_size = GetMaxIndexSize(node, disk_index)}));
     scrubbers_.push_back(std::make_unique<LogScrubber>(LogScrubberOptions{
         .runtime = node.runtime,
         .logger = *loggers_.back(),

@@ -93,6 +93,15 @@ Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord
                      previous.log_capacity, record.disk_count, record.home_capacity,
                      record.log_capacity);
   }
+  for (uint32_t index = 0; index < previous.devices.size(); ++index) {
+    if (previous.devices[index].dedicated_log_size == record.devices[index].dedicated_log_size) {
+      continue;
+    }
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "disk {} of node {} has dedicated_log_size={}, but the settings give {}",
+                     index, FormatNodeName(previous.id), previous.devices[index].dedicated_log_size,
+                     record.devices[index].dedicated_log_size);
+  }
   return record;
 }
 

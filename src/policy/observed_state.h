@@ -41,8 +41,9 @@ struct ObservedDisk {
   double max_read_rate = 0;  // See GetMaxReadRate.
   bool is_usable = true;     // Neither it nor its node has failed.
   bool is_retired = false;
-  bool is_avoided = false;    // It is slow, or its node is avoided.
-  bool is_destroyed = false;  // As declared by an operator.
+  bool is_avoided = false;     // It is slow, or its node is avoided.
+  bool is_log_device = false;  // See DeviceInfo.
+  bool is_destroyed = false;   // As declared by an operator.
   bool has_homes = false;
   std::vector<VolumeId> volumes;  // Sorted. Those with a footprint on it.
 
@@ -156,7 +157,7 @@ struct NodeDuties {
   bool operator==(const NodeDuties&) const = default;
 };
 
-// The costs of the members' disks, for decisions that concern no particular disk.
+// The costs of the members' disks, without log devices, for decisions about no particular disk.
 struct ClusterDiskCosts {
   double mean_capacity = 0;
   double mean_log_capacity = 0;
@@ -166,6 +167,7 @@ struct ClusterDiskCosts {
   double min_transfer_bytes_per_second = 0;
   Duration max_spin_up_time{};
   Duration planned_latency{};  // Of the fastest disk; see GetPlannedLatency.
+  bool has_log_devices = false;
   bool operator==(const ClusterDiskCosts&) const = default;
 };
 

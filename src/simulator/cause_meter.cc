@@ -33,8 +33,9 @@ const CauseMeter::Totals& CauseMeter::Update() {
   const PowerPlan empty_plan;
   const PowerPlan& plan = leader != nullptr ? leader->plan() : empty_plan;
   // The meters of added servers start at zero.
-  readings_.resize(cluster_.servers().size(),
-                   {.disks = std::vector<DiskMeterReading>(cluster_.config().node.disk_count)});
+  readings_.resize(
+      cluster_.servers().size(),
+      {.disks = std::vector<DiskMeterReading>(cluster_.config().node.GetDeviceCount())});
   for (size_t server_index = 0; SimulatedServer& server : cluster_.servers()) {
     BmcReading& current = readings_[server_index++];
     const BmcReading previous = std::exchange(current, server.power().GetReading());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "device/disk_watts.h"
 #include "simulator/volume_footprint.h"
 
 namespace spindown {
@@ -37,11 +38,14 @@ void EnergyAccount::UsageTotals::AddDisks(SimulatedDisks& disks) {
   for (uint32_t disk_index = 0; disk_index < disks.GetDiskCount(); ++disk_index) {
     const DiskStateTimes state_times = disks.GetStateTimes(disk_index);
     const IoStatistics statistics = disks.GetStatistics(disk_index);
-    for (size_t state = 0; state < state_seconds.size(); ++state) {
-      state_seconds[state] += ToSeconds(state_times[state]);
+    const PowerCosts& power = disks.GetDisk(disk_index).GetInfo().power;
+    for (size_t index = 0; index < state_joules.size(); ++index) {
+      const auto state = static_cast<DiskState>(index);
+      state_joules[index] +=
+          GetDiskWatts(power, state, state == DiskState::kOff) * ToSeconds(state_times[index]);
     }
-    for (size_t priority = 0; priority < busy_seconds.size(); ++priority) {
-      busy_seconds[priority] += ToSeconds(statistics.busy_times[priority]);
+    for (size_t priority = 0; priority < busy_joules.size(); ++priority) {
+      busy_joules[priority] += power.active_watts * ToSeconds(statistics.busy_times[priority]);
       access_counts[priority] += statistics.access_counts[priority];
     }
   }
@@ -136,7 +140,7 @@ Json EnergyAccount::BuildReport() const {
 }
 
 Json EnergyAccount::BuildEmptyServerReport() const {
-  const size_t disk_count = cluster_.config().node.disk_count;
+  const size_t disk_count = cluster_.config().node.GetDeviceCount();
   uint32_t server_count = 0;
   double disk_joules = 0;
   double chassis_joules = 0;
@@ -164,18 +168,17 @@ EnergyAccount::UsageTotals EnergyAccount::SumDiskUsage() {
 Json EnergyAccount::BuildBreakdown() const {
   Json breakdown;
   double remaining_joules = run_end_.disk_joules - run_start_.disk_joules;
-  for (size_t index = 0; index < end_usage_.state_seconds.size(); ++index) {
+  for (size_t index = 0; index < end_usage_.state_joules.size(); ++index) {
     const auto state = static_cast<DiskState>(index);
-    const double joules = profile_.GetWatts(state, state == DiskState::kOff) *
-                          (end_usage_.state_seconds[index] - start_usage_.state_seconds[index]);
+    const double joules = end_usage_.state_joules[index] - start_usage_.state_joules[index];
     breakdown[fmt::format("{}_kwh", FormatEnum(state))] = joules / kJoulesPerKilowattHour;
     remaining_joules -= joules;
   }
   breakdown["boot_and_shutdown_kwh"] = std::max(remaining_joules, 0.0) / kJoulesPerKilowattHour;
   for (size_t index = 0; index < kPriorityNames.size(); ++index) {
-    const double seconds = end_usage_.busy_seconds[index] - start_usage_.busy_seconds[index];
+    const double joules = end_usage_.busy_joules[index] - start_usage_.busy_joules[index];
     breakdown["active_by_priority"][kPriorityNames[index]] = {
-        {"kwh", seconds * profile_.active_watts / kJoulesPerKilowattHour},
+        {"kwh", joules / kJoulesPerKilowattHour},
         {"access_count", end_usage_.access_counts[index] - start_usage_.access_counts[index]}};
   }
   return breakdown;

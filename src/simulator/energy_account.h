@@ -44,8 +44,8 @@ class EnergyAccount {
  private:
   // The sum of many DiskUsage values, whose nanosecond counts would overflow.
   struct UsageTotals {
-    std::array<double, DiskStateTimes().size()> state_seconds{};
-    std::array<double, IoStatistics().busy_times.size()> busy_seconds{};
+    std::array<double, DiskStateTimes().size()> state_joules{};
+    std::array<double, IoStatistics().busy_times.size()> busy_joules{};
     decltype(IoStatistics::access_counts) access_counts{};
 
     void AddDisks(SimulatedDisks& disks);

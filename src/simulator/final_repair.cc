@@ -25,7 +25,8 @@ std::map<NodeId, uint64_t> FindFreeSizes(const ClusterState& cluster) {
     if (IsNodeLost(node) || node.record().is_evacuating) continue;
     const uint64_t capacity = node.record().home_capacity;
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
-      if (cluster.GetDiskState({id, index}) == DiskState::kFailed || node.IsDiskRetired(index)) {
+      if (cluster.GetDiskState({id, index}) == DiskState::kFailed || node.IsDiskRetired(index) ||
+          IsLogDevice(node.record(), index)) {
         continue;
       }
       const uint64_t free_size =

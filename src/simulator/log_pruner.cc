@@ -16,7 +16,11 @@ ByteRange ToFileRange(ByteRange log_range) {
 }  // namespace
 
 LogPruner::LogPruner(SimulatedCluster& cluster)
-    : cluster_(cluster), geometry_(ResolveDiskProfile(cluster.config().disk).log_capacity) {
+    : cluster_(cluster),
+      disk_geometry_(ResolveDiskProfile(cluster.config().disk).log_capacity),
+      flash_geometry_(
+          ResolveDeviceProfile(cluster.config(), cluster.config().node.GetDeviceCount() - 1)
+              .log_capacity) {
   cluster.AddProcessEndObserver([this](SimulatedServer& server, ProcessEndCause cause) {
     if (cause != ProcessEndCause::kPowerOff || HoldsNeededCopy(cluster_, server.id())) {
       interrupted_nodes_.insert(server.id());
@@ -37,15 +41,17 @@ void LogPruner::PruneLogs(std::vector<VolumeId> volume_ids, bool may_fault_follo
     for (const std::string& name : server.storage().ListFiles()) {
       if (!name.ends_with(".log")) continue;
       PruneLog(server.storage().GetContents(name),
+               name.starts_with(SimulatedDisks::kLogDeviceName) ? flash_geometry_ : disk_geometry_,
                may_fault_follow || interrupted_nodes_.contains(server.id()), previous_segments);
     }
   }
 }
 
-std::vector<SegmentDescriptor> LogPruner::ReadSealedSegments(const SparseContents& file) const {
+std::vector<SegmentDescriptor> LogPruner::ReadSealedSegments(const SparseContents& file,
+                                                             const LogGeometry& geometry) {
   SegmentTable newest;
   for (uint32_t slot = 0; slot < LogGeometry::kTableSlotCount; ++slot) {
-    const std::string bytes = file.Read(ToFileRange(geometry_.GetTableRange(slot, 0))).ToString();
+    const std::string bytes = file.Read(ToFileRange(geometry.GetTableRange(slot, 0))).ToString();
     if (const std::optional<LogFrame> frame = ParseFrame(bytes, kSegmentTableNonce)) {
       SegmentTable table = DecodeFromString<SegmentTable>(frame->body).value();
       if (table.sequence > newest.sequence) newest = std::move(table);
@@ -78,9 +84,10 @@ std::optional<LogPruner::PrunedSegment> LogPruner::ReadSummary(const SparseConte
   return result;
 }
 
-void LogPruner::PruneLog(SparseContents& file, bool should_keep_summaries,
+void LogPruner::PruneLog(SparseContents& file, const LogGeometry& geometry,
+                         bool should_keep_summaries,
                          std::map<uint64_t, PrunedSegment>& previous_segments) {
-  std::vector<SegmentDescriptor> segments = ReadSealedSegments(file);
+  std::vector<SegmentDescriptor> segments = ReadSealedSegments(file, geometry);
   // A power cut can still tear the newest summary, and recovery then needs the trailers.
   if (should_keep_summaries && !segments.empty()) segments.pop_back();
   for (const SegmentDescriptor& segment : segments) {
@@ -91,7 +98,7 @@ void LogPruner::PruneLog(SparseContents& file, bool should_keep_summaries,
     } else {
       continue;
     }
-    ByteRange range = geometry_.GetSegmentRange(segment.index);
+    ByteRange range = geometry.GetSegmentRange(segment.index);
     if (should_keep_summaries) range.length = segment.summary.offset - range.offset;
     PruneSegment(file, range, pruned_segments_.at(segment.nonce));
   }

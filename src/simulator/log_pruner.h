@@ -37,18 +37,20 @@ class LogPruner {
     uint64_t pruned_size = 0;  // From the start of the segment.
   };
 
-  std::vector<SegmentDescriptor> ReadSealedSegments(const SparseContents& file) const;
+  static std::vector<SegmentDescriptor> ReadSealedSegments(const SparseContents& file,
+                                                           const LogGeometry& geometry);
   // Returns nothing if the summary is damaged or erased.
   static std::optional<PrunedSegment> ReadSummary(const SparseContents& file,
                                                   const SegmentDescriptor& segment);
-  void PruneLog(SparseContents& file, bool should_keep_summaries,
+  void PruneLog(SparseContents& file, const LogGeometry& geometry, bool should_keep_summaries,
                 std::map<uint64_t, PrunedSegment>& previous_segments);
   void PruneSegment(SparseContents& file, ByteRange range, PrunedSegment& segment) const;
 
   SimulatedCluster& cluster_;
   std::vector<VolumeId> volume_ids_;
   StreamIndexes start_indexes_;
-  LogGeometry geometry_;
+  LogGeometry disk_geometry_;
+  LogGeometry flash_geometry_;
   std::set<NodeId> interrupted_nodes_;
   std::map<uint64_t, PrunedSegment> pruned_segments_;  // By nonce.
 };

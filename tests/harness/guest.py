@@ -9,7 +9,7 @@ import shlex
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -119,12 +119,19 @@ def run_peer_guest(command: str, work_directory: Path) -> Iterator[str]:
 
 
 def run_tests_in_guest(
-    test_path: Path, work_directory: Path, link: str | None = None, selection: str = ""
+    test_path: Path,
+    work_directory: Path,
+    link: str | None = None,
+    selection: str = "",
+    devices: Sequence[str] = (),
 ) -> None:
-    """Assert that pytest passes on test_path inside a guest. selection is its option -k."""
+    """Assert that pytest passes on test_path inside a guest. selection is its option -k.
+
+    devices has further options of QEMU.
+    """
     options = ["--color=no", "-x", "-k", selection]
     pytest = shlex.join([sys.executable, "-m", "pytest", *options, str(test_path)])
-    arguments = build_qemu_command(work_directory, pytest, link)
+    arguments = [*build_qemu_command(work_directory, pytest, link), *devices]
     for _ in range(MAX_BOOT_COUNT):
         console = run_program(*arguments).stdout
         print(console)

@@ -18,9 +18,6 @@ struct ManagerConfig {
   // A limit keeps bursts of reclaim from delaying client requests. Off because it also bounds a
   // node's sustained write rate. Set it on links below 10 Gbit/s. See journal/scale.md.
   double max_reclaim_mib_per_second = 0;
-  // An interval combines the appends of a busy volume into fewer messages. Off because it delays
-  // writes by up to its length. Set it if the packet rate limits the hosts. See journal/scale.md.
-  Duration append_interval{};
   // Also protects a client that resends on an older connection. Off because a live migration then
   // fails unless QEMU has reconnect-delay. Set it if every client reconnects. See
   // journal/connection-order.md.
@@ -32,8 +29,6 @@ struct ManagerConfig {
                           "exchange of a server for a waiting read.");
     visitor.VisitDuration("manager.hedge_delay_ms", hedge_delay, {1ms, 1s},
                           "Time after which a stalled append is repeated on another log pair.");
-    visitor.VisitDuration("manager.append_interval_ms", append_interval, {0ms, 20ms},
-                          "Shortest time between two batches of appends of a volume.");
     visitor.VisitCount("manager.max_map_entry_count", max_map_entry_count, {16, 1'000'000'000},
                        "Logged ranges or untruncated records of a volume at which its writes wait "
                        "for reclaim. Bounds the time of a failover.");

@@ -6,6 +6,9 @@ namespace spindown {
 
 struct NodeConfig {
   uint32_t disk_count = 12;
+  // Cuts the write latency to a tenth. Off because the reference server has no flash, and the
+  // device saves no energy. Set it to model servers that have one. See journal/flash-logs.md.
+  bool has_flash_log = false;
   uint64_t memory_size = 4 * kGiB;
   uint64_t cache_size = 4 * kGiB;
   Duration boot_time = 60s;
@@ -18,8 +21,13 @@ struct NodeConfig {
   Duration scrub_period = 30 * 24h;
   double max_copy_mib_per_second = 1000;  // 84% of 10 Gbit/s.
 
+  // Of a simulated server. Its flash device follows its disks.
+  uint32_t GetDeviceCount() const { return disk_count + (has_flash_log ? 1 : 0); }
+
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitCount("node.disk_count", disk_count, {1, 64}, "Disks in a server.");
+    visitor.VisitFlag("node.flash_log", has_flash_log,
+                      "A server with simulated disks also has a flash device for its log.");
     visitor.VisitSize("node.memory_size", memory_size, {512 * kMiB, kTiB},
                       "Memory of a node for its caches, buffers, checksums, maps and indexes.");
     visitor.VisitSize("node.cache_size", cache_size, {0, kTiB},

@@ -14,7 +14,6 @@ SettingScope GetSettingScope(std::string_view key) {
       {"controller.", kOnline},
       {"disk.extent_size", kCluster},
       {"logger.release_fill_fraction", kCluster},
-      {"manager.append_interval_ms", kOnline},
       {"manager.commit_interval_seconds", kOnline},
       {"manager.commit_spacing_ms", kOnline},
       {"manager.fence_newer_connections", kCluster},

@@ -12,6 +12,7 @@ namespace {
 bool IsInService(const NodeEntry& node, uint32_t disk_index) {
   return !node.record().is_removed && !node.record().is_evacuating &&
          node.power_state() != NodePowerState::kFailed && !node.IsDiskRetired(disk_index) &&
+         !IsLogDevice(node.record(), disk_index) &&
          node.observation.disks[disk_index].state != DiskState::kFailed;
 }
 

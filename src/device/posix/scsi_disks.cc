@@ -32,6 +32,25 @@ Result<OpenedDrive> OpenDrive(const std::string& path, Duration spin_up_timeout)
                      std::move(owner)};
 }
 
+Result<> CheckRole(const OpenedDrive& opened, bool is_log_device) {
+  constexpr uint64_t kMinLogDeviceCapacity = 2 * kLogDeviceHomeSize;
+  constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+  const auto& [drive, label, owner] = opened;
+  const auto index = std::ranges::find(label.wwns, drive->wwn()) - label.wwns.begin();
+  if (!label.is_unused() && is_log_device != (label.log_device_index == index)) {
+    return MakeError(kCode, "{} was in use with {}", drive->name(),
+                     is_log_device ? "--device" : "--log-device");
+  }
+  if (drive->is_nvme() && !is_log_device) {
+    return MakeError(kCode, "{} is an NVMe namespace, which requires --log-device", drive->name());
+  }
+  if (is_log_device && drive->capacity() < kMinLogDeviceCapacity) {
+    return MakeError(kCode, "--log-device {} has under {} bytes", drive->name(),
+                     kMinLogDeviceCapacity);
+  }
+  return {};
+}
+
 template <typename T>
 Task<Result<T>> AwaitWithTimeout(Clock& clock, Duration timeout, Future<Result<T>> call,
                                  std::string name) {
@@ -45,6 +64,7 @@ class ScsiDisks final : public DiskArray {
   // A usable drive that has an index in the array.
   struct Member {
     ThreadedDrive* drive = nullptr;
+    uint32_t index = 0;
     std::string name;
     bool is_unused = false;
     bool was_replaced = false;  // Another drive has had its index since it was last used.
@@ -70,9 +90,10 @@ class ScsiDisks final : public DiskArray {
     // the drive again, no later start could tell that it is outdated.
     for (const Member& member : unclaimed_members) {
       if (!member.was_replaced) continue;
-      const auto reset_generations = [layout = GetDisk(0).GetLayout()](const ScsiDrive& drive) {
-        return ResetGenerations(drive, layout);
-      };
+      const auto reset_generations =
+          [layout = GetDisk(member.index).GetLayout()](const ScsiDrive& drive) {
+            return ResetGenerations(drive, layout);
+          };
       const Result<> reset = co_await AwaitWithTimeout(
           clock_, timeout_, member.drive->Call(reset_generations), member.name);
       if (!reset) co_return MakeError(ErrorCode::kIoError, "{}", reset.error().message);
@@ -92,7 +113,8 @@ class ScsiDisks final : public DiskArray {
 
  private:
   Task<> JoinArray(Member member) {
-    const auto store_label = [is_unused = member.is_unused, layout = GetDisk(0).GetLayout(),
+    const auto store_label = [is_unused = member.is_unused,
+                              layout = GetDisk(member.index).GetLayout(),
                               label = label_](const ScsiDrive& drive) -> Result<> {
       if (is_unused) SPINDOWN_RETURN_IF_ERROR(EraseSuperblocks(drive, layout));
       return StoreDriveLabel(drive, label);
@@ -116,8 +138,13 @@ class ArrayOpener {
         timeout_(ResolveDiskProfile(config.disk).spin_up_time + config.disk.failure_timeout),
         spin_up_slots_(config.disk.max_concurrent_spin_ups) {}
 
-  Task<Result<std::unique_ptr<DiskArray>>> OpenArray(std::span<const std::string> paths) {
-    candidates_.resize(paths.size());
+  Task<Result<std::unique_ptr<DiskArray>>> OpenArray(std::span<const std::string> paths,
+                                                     const std::string& log_device_path) {
+    candidates_.resize(paths.size() + (log_device_path.empty() ? 0 : 1));
+    if (!log_device_path.empty()) {
+      candidates_.back().is_log_device = true;
+      tasks_.Spawn(OpenCandidate(candidates_.back(), log_device_path));
+    }
     for (size_t index = 0; index < paths.size(); ++index) {
       tasks_.Spawn(OpenCandidate(candidates_[index], paths[index]));
     }
@@ -143,6 +170,8 @@ class ArrayOpener {
     } else if (std::ranges::count(candidates_, opened->drive->wwn(), &Candidate::wwn) > 0) {
       candidate.drive = MakeError(ErrorCode::kInvalidArgument, "another --device has the WWN of {}",
                                   opened->drive->name());
+    } else if (const Result<> suitable = CheckRole(*opened, candidate.is_log_device); !suitable) {
+      candidate.drive = ForwardError(suitable);
     } else {
       candidate.drive = opened->drive;
       candidate.wwn = opened->drive->wwn();
@@ -170,11 +199,12 @@ class ArrayOpener {
   // Fails the drive of `candidate` unless `label` lists it.
   static void ExcludeUnlistedDrive(Candidate& candidate, const DriveLabel& label) {
     if (!candidate.drive || std::ranges::count(label.wwns, candidate.wwn) > 0) return;
-    candidate.drive =
-        MakeError(ErrorCode::kConflict, "{} is not used, because it {}", (*candidate.drive)->name(),
-                  candidate.label.is_unused()
-                      ? fmt::format("has under {} bytes", label.capacity)
-                      : "was replaced; to use its data, remove its replacement from --device");
+    candidate.drive = MakeError(
+        ErrorCode::kConflict, "{} is not used, because it {}", (*candidate.drive)->name(),
+        candidate.label.is_unused()
+            ? fmt::format("has under {} bytes",
+                          candidate.is_log_device ? label.log_device_capacity : label.capacity)
+            : "was replaced; to use its data, remove its replacement from --device");
   }
 
   bool WasReplaced(const Candidate& candidate) const {
@@ -194,17 +224,21 @@ class ArrayOpener {
       spdlog::error("{}", candidate.drive.error().message);
       disks->abandoned_workers.push_back(std::move(candidate.workers));
     }
-    DeviceInfo info = ResolveDiskProfile(config_.disk).DescribeDevice();
-    info.queue_depth = DeviceInfo().queue_depth;
-    info.power.slot.reset();  // No enclosure is controlled.
-    for (const std::string& wwn : label.wwns) {
+    for (uint32_t index = 0; index < label.wwns.size(); ++index) {
+      const std::string& wwn = label.wwns[index];
+      DeviceInfo info =
+          (index == label.log_device_index ? MakeLogDeviceProfile(label.log_device_capacity)
+                                           : ResolveDiskProfile(config_.disk))
+              .DescribeDevice();
+      info.queue_depth = DeviceInfo().queue_depth;
+      info.power.slot.reset();  // No enclosure is controlled.
       info.identity = wwn;
       ThreadedDrive drive{MakeError(ErrorCode::kNotFound, "drive {} is absent or unusable", wwn)};
       const auto candidate = std::ranges::find(candidates_, wwn, &Candidate::wwn);
       if (candidate != candidates_.end()) drive = {candidate->drive, std::move(candidate->workers)};
       auto device = std::make_unique<ScsiDevice>(runtime_.clock, std::move(drive), info, timeout_);
       if (const auto& opened = device->drive().drive) {
-        disks->unclaimed_members.push_back({&device->drive(), (*opened)->name(),
+        disks->unclaimed_members.push_back({&device->drive(), index, (*opened)->name(),
                                             candidate->label.is_unused(), WasReplaced(*candidate)});
       }
       disks->AddDisk(std::move(device));
@@ -225,13 +259,14 @@ class ArrayOpener {
 
 Task<Result<std::unique_ptr<DiskArray>>> OpenScsiDisks(EventLoop& loop, Runtime& runtime,
                                                        Config& config,
-                                                       std::span<const std::string> paths) {
+                                                       std::span<const std::string> paths,
+                                                       const std::string& log_device_path) {
   if (paths.size() > kMaxDriveCount) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{} devices exceed the limit of {}",
                         paths.size(), kMaxDriveCount);
   }
   ArrayOpener opener(loop, runtime, config);
-  co_return co_await opener.OpenArray(paths);
+  co_return co_await opener.OpenArray(paths, log_device_path);
 }
 
 }  // namespace spindown

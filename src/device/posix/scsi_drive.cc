@@ -43,15 +43,15 @@ int RetryTransientStatuses(Send send) {
   return status;
 }
 
-Result<std::string> ReadWwn(const std::filesystem::path& path, const struct stat& status) {
-  const std::filesystem::path directory =
-      fmt::format("/sys/dev/block/{}:{}/device", major(status.st_rdev), minor(status.st_rdev));
-  if (!S_ISBLK(status.st_mode) || !std::filesystem::exists(directory / "scsi_disk")) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} is not a whole SCSI disk", path.string());
-  }
-  std::string wwn = ReadFile(directory / "wwid").value_or("");
+// An NVMe namespace without an EUI or a UUID is named by its model and serial number.
+Result<std::string> ReadWwn(const std::filesystem::path& path,
+                            const std::filesystem::path& wwid_path) {
+  constexpr size_t kMaxWwnSize = 256;
+  std::string wwn = ReadFile(wwid_path).value_or("");
   absl::StripAsciiWhitespace(&wwn);
-  if (wwn.starts_with("naa.") || wwn.starts_with("eui.")) return wwn;
+  for (const std::string_view prefix : {"naa.", "eui.", "uuid.", "nvme."}) {
+    if (wwn.starts_with(prefix) && wwn.size() <= kMaxWwnSize) return wwn;
+  }
   return MakeError(ErrorCode::kInvalidArgument, "{} reports no WWN", path.string());
 }
 
@@ -61,7 +61,15 @@ Result<ScsiDrive> ScsiDrive::Open(const std::filesystem::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return MakeFileError("open", path);
   ScsiDrive drive;
-  SPINDOWN_ASSIGN_OR_RETURN(drive.wwn_, ReadWwn(path, status));
+  const std::filesystem::path directory =
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_rdev), minor(status.st_rdev));
+  drive.is_nvme_ = exists(directory / "nsid");
+  if (!S_ISBLK(status.st_mode) || !(drive.is_nvme_ || exists(directory / "device/scsi_disk"))) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not a whole SCSI disk or NVMe namespace",
+                     path.string());
+  }
+  SPINDOWN_ASSIGN_OR_RETURN(drive.wwn_,
+                            ReadWwn(path, directory / (drive.is_nvme_ ? "wwid" : "device/wwid")));
   drive.name_ = fmt::format("{} ({})", path.string(), drive.wwn_);
   drive.descriptor_ = FileDescriptor(open(path.c_str(), O_RDWR | O_DIRECT | O_EXCL | O_CLOEXEC));
   if (!drive.descriptor_.is_valid()) {
@@ -105,6 +113,7 @@ Result<> ScsiDrive::CheckCommand(std::string_view command, int status) const {
 }
 
 Result<DevicePowerState> ScsiDrive::GetPowerState() const {
+  if (is_nvme_) return DevicePowerState::kSpinning;
   const int status = RetryTransientStatuses([&] {
     return sg_ll_test_unit_ready(descriptor_.value(), /*pack_id=*/0, /*noisy=*/false,
                                  /*verbose=*/0);
@@ -125,6 +134,7 @@ Result<DevicePowerState> ScsiDrive::GetPowerState() const {
 }
 
 Result<> ScsiDrive::SendStartStopUnit(bool should_start) const {
+  if (is_nvme_) return {};
   return CheckCommand("START STOP UNIT", RetryTransientStatuses([&] {
                         return sg_ll_start_stop_unit(
                             descriptor_.value(), /*immed=*/should_start, /*pc_mod__fl_num=*/0,

@@ -9,7 +9,8 @@
 
 namespace spindown {
 
-// Blocking access to a whole SCSI disk. All methods are thread-safe, and errors name the drive.
+// Blocking access to a whole SCSI disk, or to an NVMe namespace, which always counts as spinning.
+// All methods are thread-safe, and errors name the drive.
 class ScsiDrive {
  public:
   // The bytes at each end of a drive that hold no volume data. Hosts search there for RAID and file
@@ -22,6 +23,7 @@ class ScsiDrive {
 
   const std::string& wwn() const { return wwn_; }
   const std::string& name() const { return name_; }
+  bool is_nvme() const { return is_nvme_; }
   // The bytes between the margins.
   uint64_t capacity() const { return capacity_; }
 
@@ -50,6 +52,7 @@ class ScsiDrive {
   std::string wwn_;
   std::string name_;
   uint64_t capacity_ = 0;
+  bool is_nvme_ = false;
 };
 
 }  // namespace spindown

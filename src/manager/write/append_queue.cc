@@ -220,13 +220,8 @@ void AppendQueue::UpdateSpacePressure() {
 
 Task<> AppendQueue::RunSendLoop() {
   while (true) {
-    const uint64_t previous_end_position = sent_end_position_;
     SendQueuedRecords();
-    if (volume_.config().append_interval > 0s && sent_end_position_ > previous_end_position) {
-      co_await volume_.clock().SleepFor(volume_.config().append_interval);
-    } else {
-      co_await send_requested_.Wait();
-    }
+    co_await send_requested_.Wait();
   }
 }
 

@@ -83,22 +83,6 @@ TEST_F(WritePathTest, OldConnectionWritesUntilTheAttachmentIsStored) {
   EXPECT_TRUE(HasError(Call(MakeWrite(kBlock, 'b')), ErrorCode::kDetached));
 }
 
-TEST_F(WritePathTest, AppendIntervalDelaysOnlyWritesThatFollowAnother) {
-  config_.disk.profile = "passthrough";
-  config_.manager.append_interval = 20ms;
-  StartCluster();
-  Write(kBlock, 'a');
-  world_.RunFor(1s);
-  const auto first_write = Send(MakeWrite(kBlock, 'b'));
-  world_.RunFor(5ms);
-  EXPECT_TRUE(first_write.is_ready());
-  const auto second_write = Send(MakeWrite(kBlock, 'c'));
-  world_.RunFor(10ms);
-  EXPECT_FALSE(second_write.is_ready());
-  world_.RunFor(10ms);
-  EXPECT_TRUE(second_write.is_ready());
-}
-
 TEST_F(WritePathTest, PausedLoggerIsHedgedWithoutTheMetadataStore) {
   StartCluster();
   metadata_.SetFaults({.is_unavailable = true});

@@ -24,7 +24,7 @@ Duration GetPlannedLatency(const AccessCosts& access, const PolicyConfig& policy
 }
 
 double GetMaxReadRate(const AccessCosts& access, const PolicyConfig& policy) {
-  if (access == AccessCosts{}) return std::numeric_limits<double>::infinity();
+  if (access.GetPositioningTime() == 0s) return std::numeric_limits<double>::infinity();
   const double service_seconds =
       ToSeconds(access.GetPositioningTime()) +
       (kParameters.queue_model.typical_read_size / access.transfer_bytes_per_second);

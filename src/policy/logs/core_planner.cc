@@ -46,7 +46,8 @@ void SortCoreCandidates(const ClusterModel& model, const NodeTable<bool>& was_co
                       model.cap && model.IsServingVolumes(*node) && prefers_homes,
                       prefers_homes ? model.HasLastHomes(*node) : !node->has_homes(),
                       model.IsPermanent(*node), node->is_running(),
-                      model.cap || !model.is_meant_for_reserve[node->id]);
+                      model.cap || !model.is_meant_for_reserve[node->id],
+                      std::ranges::any_of(node->disks, &DiskModel::is_log_device));
   };
   std::ranges::stable_sort(candidates, std::greater(), [&](const NodeModel* node) {
     return std::pair(get_tier(node), model.decisions.homes.nodes[node->id].resident_size +

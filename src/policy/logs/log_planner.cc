@@ -16,6 +16,12 @@ constexpr double kHotDiskCost = 3;
 // Keeps its cost below that of a full log.
 constexpr double kMaxQueueingPressure = 3;
 
+// Outweighs the traffic of a rack, but not a second member in it or a full log.
+constexpr double kLogDeviceCost = -8;
+// A group of log devices takes this many times the load of a group of disks, like their transfer
+// rate.
+constexpr double kLogDeviceLoadFactor = 6;
+
 // Three time constants of the write rates.
 constexpr Duration kRateLearningTime = 6min;
 
@@ -68,6 +74,8 @@ bool IsEligible(const ClusterModel& model, DiskId id) {
 }
 
 double GetCost(const ClusterModel& model, const DiskModel& disk) {
+  const double host_cost = model.CanHostLog(disk) ? 0 : 2 * kParameters.logs.full_log_cost;
+  if (disk.is_log_device) return kLogDeviceCost + host_cost + GetFillCost(model, disk);
   const DiskUse& use = model.decisions.disks[disk.id];
   double cost =
       disk.has_homes ? kParameters.logs.shared_disk_cost : kParameters.logs.empty_disk_cost;
@@ -92,8 +100,7 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
       (disk.has_homes && model.config.policy.dedicates_log_disks)) {
     cost += kParameters.logs.full_log_cost / 2;
   }
-  if (!model.CanHostLog(disk)) cost += 2 * kParameters.logs.full_log_cost;
-  return cost + GetFillCost(model, disk);
+  return cost + host_cost + GetFillCost(model, disk);
 }
 
 // The state of the search for the disks of all groups in one plan.
@@ -215,8 +222,9 @@ void UpdateMembers(const ClusterModel& model, double margin, std::vector<DiskId>
     const DiskId worst = std::ranges::max(members, {}, get_cost);
     std::vector<DiskId> others = members;
     std::erase(others, worst);
+    const double min_cost = model.disk_costs.has_log_devices ? kLogDeviceCost : 0;
     const std::optional<DiskId> best =
-        get_cost(worst) > margin ? FindBestDisk(model, others, selection) : std::nullopt;
+        get_cost(worst) > min_cost + margin ? FindBestDisk(model, others, selection) : std::nullopt;
     const bool is_surplus = ContainsPair(model, others) && !model.CanHostLog(model.GetDisk(worst));
     // The only pair stays until further members have spun up.
     const bool awaits_spare = !ContainsPair(model, others) && ContainsPair(model, members) &&
@@ -226,6 +234,8 @@ void UpdateMembers(const ClusterModel& model, double margin, std::vector<DiskId>
     }
   }
   FillGroup(model, members, selection);
+  std::ranges::stable_partition(members,
+                                [&](DiskId id) { return model.GetDisk(id).is_log_device; });
   // A pair is as full as its fuller member.
   std::ranges::stable_partition(members, std::not_fn(is_throttling));
 }
@@ -245,6 +255,7 @@ std::optional<DiskId> FindStripeDisk(const ClusterModel& model, std::span<const 
                                      std::optional<DiskId> previous, const Selection& selection) {
   std::optional<DiskId> best;
   if (members.size() != kGroupSize - 1 || model.cap ||
+      model.GetDisk(members.front()).is_log_device ||
       std::isinf(model.disk_costs.min_transfer_bytes_per_second)) {
     return best;
   }
@@ -500,8 +511,18 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
   double load = 0;
   for (const auto& [id, volume] : loads_) load += volume.load;
   size_t disk_count = 0;
+  size_t log_device_count = 0;
   for (const NodeModel& node : model.nodes) {
-    if (model.IsLogHost(node) && model.IsAvailable(node)) disk_count += node.disks.size();
+    if (!model.IsLogHost(node) || !model.IsAvailable(node)) continue;
+    disk_count += node.disks.size();
+    log_device_count += std::ranges::count_if(node.disks, [](const DiskModel& disk) {
+      return disk.is_log_device && disk.is_usable && !IsThrottling(disk);
+    });
+  }
+  // While the log devices can take all writes, there are no further groups for the disks.
+  const size_t flash_group_count = std::max<size_t>(1, log_device_count / kGroupSize);
+  if (log_device_count >= 2 && load <= kLogDeviceLoadFactor * flash_group_count) {
+    disk_count = std::min(disk_count, 2 * kGroupSize * flash_group_count);
   }
   const auto minimum = static_cast<size_t>(std::ceil(load));
   const auto maximum = model.IsWithin(inheritance_time_, kRateLearningTime)

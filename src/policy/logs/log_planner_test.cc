@@ -1,3 +1,4 @@
+#include "device/disk_profile.h"
 #include "policy/policy_test_fixture.h"
 
 namespace spindown {
@@ -59,6 +60,35 @@ TEST_F(LogPlannerTest, LogLeavesTheDiskOfAVolumeThatQueueingMakesMissItsTarget) 
   volume->second.report.counters.slow_read_count += 35;
   RunFor(1min);
   EXPECT_THAT(get_members(), testing::Not(testing::Contains(GetHome(volume->first, 0))));
+}
+
+TEST_F(LogPlannerTest, MixedClusterLogsOnFlashUntilThatFills) {
+  constexpr uint32_t kFlashIndex = 3;
+  StartCluster(12, kFlashIndex + 1);
+  const auto has_flash = [](NodeId node) { return node % 2 == 0; };
+  for (auto& [id, node] : cluster_.nodes) {
+    node.record.devices.assign(kFlashIndex + 1, ResolveDiskProfile(config_.disk).DescribeDevice());
+    if (has_flash(id)) node.record.devices.back() = MakeLogDeviceProfile(kTiB).DescribeDevice();
+  }
+  const auto is_flash = [&](DiskId id) { return has_flash(id.node) && id.index == kFlashIndex; };
+  for (int count = 0; count < 24; ++count) read_rates_[CreateVolume(400 * kGiB)] = 10;
+  RunFor(1h);
+  for (const auto& [id, volume] : cluster_.volumes) {
+    EXPECT_TRUE(std::ranges::all_of(plan_.volumes.at(id).log_pairs.at(0), is_flash));
+    for (const RunPlacement& run : volume.record.runs) {
+      EXPECT_TRUE(std::ranges::none_of(run.disks, is_flash));
+    }
+  }
+
+  for (const auto& [id, node] : cluster_.nodes) {
+    if (!has_flash(id)) continue;
+    EXPECT_FALSE(plan_.nodes.at(id).disks.at(kFlashIndex).directive.idle_timeout);
+    GetDisk({id, kFlashIndex}).log_fill_fraction = kThrottleThreshold;
+  }
+  RunFor(5min);
+  for (const auto& [id, volume] : cluster_.volumes) {
+    EXPECT_TRUE(std::ranges::none_of(plan_.volumes.at(id).log_pairs.at(0), is_flash));
+  }
 }
 
 TEST_F(LogPlannerTest, GroupKeepsItsWorkingMembersWhileTheNodesOfARackAreDeclaredFailed) {

@@ -42,7 +42,8 @@ void SpaceMap::UpdateNodes(const ClusterObservation& cluster, std::span<const Di
     const uint64_t home_capacity = observed.record.home_capacity;
     for (const DiskModel& disk : model_.nodes[id].disks) {
       DiskSpace& space = node.disks[disk.id.index];
-      space.accepts_homes = disk.is_usable && !disk.is_retired && !observed.record.is_evacuating &&
+      space.accepts_homes = disk.is_usable && !disk.is_retired && !disk.is_log_device &&
+                            !observed.record.is_evacuating &&
                             !absl::c_linear_search(lost_disks, disk.id);
       space.capacity = space.accepts_homes ? home_capacity : 0;
       space.capacity -= std::min(space.capacity, observed.GetUnlistedBytes(disk.id.index));

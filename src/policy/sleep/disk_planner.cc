@@ -259,6 +259,11 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
   if (model.has_broken_links && model.IsPlannedOn(node) && !model.IsSwappable(node)) {
     plan.should_drain_log = false;
   }
+  if (disk.is_log_device) {
+    plan.directive = {};
+    plan.cause = EnergyCause::kLogs;
+    return plan;
+  }
   if (DelaysShed(model, disk)) {
     plan.directive.idle_timeout.reset();
     plan.cause = EnergyCause::kReclaim;

@@ -16,9 +16,10 @@ ModelledDevice::ModelledDevice(std::unique_ptr<Device> medium, Clock& model_cloc
   const DeviceInfo modelled = profile.DescribeDevice();
   info_.access = modelled.access;
   info_.power = modelled.power;
-  if (!profile.has_mechanics) return;
+  info_.dedicated_log_size = modelled.dedicated_log_size;
+  if (profile.transfer_bytes_per_second == 0) return;
   info_.queue_depth = std::min(info_.queue_depth, PlatterModel::kQueueDepth);
-  platter_.emplace(info_, initial_angle);
+  platter_.emplace(info_, initial_angle, profile.flash_access_time);
 }
 
 ModelledDevice::~ModelledDevice() {

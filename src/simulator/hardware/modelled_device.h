@@ -76,7 +76,7 @@ class ModelledDevice final : public Device, private CommandObserver, private Tim
   DiskState state_;  // Never kActive.
   Duration busy_time_{};
   std::vector<PendingCommand> pending_commands_;
-  std::optional<PlatterModel> platter_;  // Unset for a profile without mechanics.
+  std::optional<PlatterModel> platter_;  // Unset for `passthrough`.
 
   DiskProfile profile_;
   DeviceInfo info_;

@@ -5,12 +5,14 @@
 
 namespace spindown {
 
-PlatterModel::PlatterModel(const DeviceInfo& info, double initial_angle)
-    : rotation_time_(info.access.rotation_time),
+PlatterModel::PlatterModel(const DeviceInfo& info, double initial_angle, Duration flash_access_time)
+    : flash_access_time_(flash_access_time),
+      transfer_bytes_per_second_(info.access.transfer_bytes_per_second),
+      rotation_time_(info.access.rotation_time),
       track_seek_time_(info.access.track_seek_time),
       initial_angle_(FromSeconds(ToSeconds(rotation_time_) * initial_angle)),
-      sectors_per_track_(std::llround(info.access.transfer_bytes_per_second *
-                                      ToSeconds(rotation_time_) / kSectorSize)),
+      sectors_per_track_(std::max(
+          1LL, std::llround(transfer_bytes_per_second_ * ToSeconds(rotation_time_) / kSectorSize))),
       physical_sector_size_(info.physical_sector_size),
       seek_coefficient_ns_(
           static_cast<double>((info.access.full_seek_time - track_seek_time_).count()) /
@@ -26,7 +28,7 @@ bool PlatterModel::Enqueue(DeviceCommand& command, bool is_write, TimePoint subm
     SelectAccess();
     return true;
   }
-  if (!CanOvertake(queue_.back())) return false;
+  if (rotation_time_ == 0s || !CanOvertake(queue_.back())) return false;
   const Duration positioning_time = GetPositioningTime(queue_.back());
   if (positioning_time >= access_positioning_time_) return false;
   SetAccess(queue_.size() - 1, positioning_time);
@@ -62,7 +64,16 @@ Duration PlatterModel::GetPositioningTime(const Entry& entry) const {
   return positioning_time;
 }
 
+void PlatterModel::SelectFlashAccess() {
+  const auto& [command, submit_time, start, end, is_partial_write] = queue_.front();
+  access_.command = command;
+  access_.start_time = std::max(access_.end_time, submit_time);
+  access_.end_time = access_.start_time + flash_access_time_ +
+                     FromSeconds(command->range.length / transfer_bytes_per_second_);
+}
+
 void PlatterModel::SelectAccess() {
+  if (rotation_time_ == 0s) return SelectFlashAccess();
   const TimePoint oldest_time = queue_.front().submit_time;
   access_.start_time = std::max(access_.end_time, oldest_time + kCommandOverhead);
   head_.angle = (access_.start_time.time_since_epoch() + initial_angle_) % rotation_time_;

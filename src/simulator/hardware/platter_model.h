@@ -24,9 +24,10 @@ class PlatterModel {
     TimePoint end_time;
   };
 
-  // Requires a rotating device. `initial_angle` is the platter's position at the clock's epoch, as
-  // a fraction of a rotation.
-  PlatterModel(const DeviceInfo& info, double initial_angle);
+  // Requires a transfer rate. `initial_angle` is the platter's position at the clock's epoch, as a
+  // fraction of a rotation. A device without rotation serves its commands in order, and each takes
+  // `flash_access_time` and its transfer.
+  PlatterModel(const DeviceInfo& info, double initial_angle, Duration flash_access_time = {});
 
   Duration GetSeekTime(int64_t track_distance) const;
 
@@ -59,6 +60,7 @@ class PlatterModel {
   Duration GetPositioningTime(const Entry& entry) const;
   bool CanOvertake(const Entry& entry) const;
   void SelectAccess();
+  void SelectFlashAccess();
   void SetAccess(size_t index, Duration positioning_time);
 
   std::vector<Entry> queue_;  // In the order of submission, including the current access.
@@ -67,6 +69,8 @@ class PlatterModel {
   Duration access_positioning_time_{};
   Position head_;  // At the start of the current access.
 
+  Duration flash_access_time_;
+  double transfer_bytes_per_second_;
   Duration rotation_time_;
   Duration track_seek_time_;
   Duration initial_angle_;

@@ -11,9 +11,11 @@ ServerPowerModel::ServerPowerModel(Clock& model_clock, const Config& config, Ser
                                    const BmcReading& previous_reading)
     : clock_(model_clock),
       config_(config.node),
-      profile_(ResolveDiskProfile(config.disk)),
       process_(process),
-      disks_(config.node.disk_count) {
+      disks_(config.node.GetDeviceCount()) {
+  for (uint32_t index = 0; index < disks_.size(); ++index) {
+    disks_[index].profile = ResolveDeviceProfile(config, index);
+  }
   chassis_meter_.AddJoules(previous_reading.joules);
   for (size_t index = 0; index < std::min(disks_.size(), previous_reading.disks.size()); ++index) {
     const DiskMeterReading& previous = previous_reading.disks[index];
@@ -88,7 +90,10 @@ BmcReading ServerPowerModel::GetReading() {
                      .joules = chassis_meter_.GetJoules(now),
                      .process_id = process_id_};
   if (process_id_ != 0) reading.disks = process_.ReadDiskMeters();
-  reading.disks.resize(disks_.size(), {.state = DiskState::kIdle, .watts = profile_.idle_watts});
+  for (size_t index = reading.disks.size(); index < disks_.size(); ++index) {
+    reading.disks.push_back({.state = DiskState::kIdle, .watts = disks_[index].profile.idle_watts});
+  }
+  reading.disks.resize(disks_.size());
   for (size_t index = 0; index < disks_.size(); ++index) {
     const DiskAccount& account = disks_[index];
     DiskMeterReading& disk = reading.disks[index];
@@ -134,7 +139,7 @@ void ServerPowerModel::SetPowerState(BmcPowerState state) {
 void ServerPowerModel::SetDiskState(DiskAccount& disk, DiskState state) {
   disk.state = disk.is_slot_off ? DiskState::kOff : state;
   const bool is_enclosure_on = power_state_ != BmcPowerState::kOff;
-  disk.meter.SetWatts(profile_.GetWatts(disk.state, disk.is_slot_off && is_enclosure_on),
+  disk.meter.SetWatts(disk.profile.GetWatts(disk.state, disk.is_slot_off && is_enclosure_on),
                       clock_.GetTime());
 }
 
@@ -171,7 +176,7 @@ void ServerPowerModel::ForceOff() {
 
 Task<> ServerPowerModel::Boot() {
   SetPowerState(BmcPowerState::kPoweringOn);
-  const Duration spin_up_time = std::min(profile_.spin_up_time, config_.boot_time);
+  const Duration spin_up_time = std::min(disks_.front().profile.spin_up_time, config_.boot_time);
   co_await clock_.SleepFor(spin_up_time);
   for (DiskAccount& disk : disks_) SetDiskState(disk, DiskState::kIdle);
   co_await clock_.SleepFor(config_.boot_time - spin_up_time);

@@ -73,6 +73,7 @@ class ServerPowerModel {
  private:
   // The share of one disk that the running process does not report.
   struct DiskAccount {
+    DiskProfile profile;
     DiskState state = DiskState::kOff;
     EnergyMeter meter;
     uint64_t spin_up_count = 0;
@@ -89,7 +90,6 @@ class ServerPowerModel {
 
   Clock& clock_;
   const NodeConfig& config_;
-  DiskProfile profile_;
   ServerProcess& process_;
   BmcPowerState power_state_ = BmcPowerState::kOff;
   std::string system_uuid_;

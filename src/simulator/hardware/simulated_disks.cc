@@ -7,14 +7,16 @@ namespace spindown {
 SimulatedDisks::SimulatedDisks(Runtime& runtime, const Config& config,
                                const MediumWrapper& wrap_medium, const OffSlots& off_slots)
     : DiskArray(runtime, MakeDiskArrayOptions(config)) {
-  const DiskProfile profile = ResolveDiskProfile(config.disk);
-  for (uint32_t index = 0; index < config.node.disk_count; ++index) {
+  for (uint32_t index = 0; index < config.node.GetDeviceCount(); ++index) {
+    const DiskProfile profile = ResolveDeviceProfile(config, index);
     // The page cache keeps the host's latency out of the modelled one.
     std::unique_ptr<Device> file = std::make_unique<FileDevice>(
-        runtime.storage, FileDeviceOptions{.name = fmt::format("disk{:02}", index),
-                                           .capacity = profile.capacity,
-                                           .log_size = profile.log_capacity,
-                                           .uses_direct_io = !profile.has_mechanics});
+        runtime.storage,
+        FileDeviceOptions{.name = profile.is_log_device ? std::string(kLogDeviceName)
+                                                        : fmt::format("disk{:02}", index),
+                          .capacity = profile.capacity,
+                          .log_size = profile.log_capacity,
+                          .uses_direct_io = profile.transfer_bytes_per_second == 0});
     Device& medium = *file;
     if (wrap_medium) file = wrap_medium(std::move(file));
     auto model =

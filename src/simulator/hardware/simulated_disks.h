@@ -17,10 +17,13 @@ namespace spindown {
 // a FaultDevice around a ModelledDevice around a FileDevice.
 class SimulatedDisks final : public DiskArray {
  public:
+  // The stem of the names of the flash device's files.
+  static constexpr std::string_view kLogDeviceName = "flash";
+
   // Is applied to each FileDevice.
   using MediumWrapper = std::function<std::unique_ptr<Device>(std::unique_ptr<Device>)>;
 
-  // Has config.node.disk_count disks. `runtime` must outlive the object.
+  // Has config.node.GetDeviceCount() disks. `runtime` must outlive the object.
   SimulatedDisks(Runtime& runtime, const Config& config, const MediumWrapper& wrap_medium = {},
                  const OffSlots& off_slots = {});
 

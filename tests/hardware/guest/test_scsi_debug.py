@@ -63,12 +63,13 @@ class ScsiCluster:
         deployment.start_daemon(HOSTS[-1], "controller", api, *self.options)
         deployment.start_daemon(HOSTS[0], "gateway", *self.options)
 
-    def start_node(self, name, devices):
+    def start_node(self, name, devices, log_device=None):
         if previous := self.processes.get(name):
             previous.kill()
             previous.wait()
         options = [f"--name={name}", f"--dir={self.deployment.directory}/{name}", *self.options]
         options += ["--device", *devices] if devices else []
+        options += ["--log-device", log_device] if log_device else []
         host = HOSTS[NODES.index(name)]
         self.processes[name] = self.deployment.start_daemon(host, "node", *options)
         return self.processes[name]

@@ -101,11 +101,12 @@ void HostedServer::CutPower() {
 std::vector<DiskMeterReading> HostedServer::ReadDiskMeters() {
   RefreshReport();
   const Duration age = std::max(host_.loop.clock().GetWallTime() - report_.time, Duration::zero());
-  const double idle_watts = ResolveDiskProfile(host_.config.disk).idle_watts;
   last_readings_.resize(report_.disks.size());
   for (size_t index = 0; index < report_.disks.size(); ++index) {
     DiskMeterReading reading = report_.disks[index];
-    const double watts = IsSpinning(reading.state) ? idle_watts : reading.watts;
+    const double watts = IsSpinning(reading.state)
+                             ? ResolveDeviceProfile(host_.config, index).idle_watts
+                             : reading.watts;
     reading.joules = std::max(reading.joules + (watts * ToSeconds(age) * host_.config.time_scale),
                               last_readings_[index].joules);
     last_readings_[index] = reading;
