@@ -76,3 +76,16 @@ Repairs, drains and spreading moves do not wait for a batch.
 ## Not tried
 
 A boot spins every disk, so a reclaim turn at that time needs no further spin-up.
+
+## Larger batches with many volumes
+
+Flow estimates with steps of 60 s: `provider-week`, 12 servers, seed 31, Wednesday and Thursday, without consolidation.
+
+| Change | Boots | Disk W | Highest mean fill of all logs |
+| --- | --- | --- | --- |
+| None | 61 | 445.7 | |
+| `policy.reclaim_interval_seconds=21600` | 27 | 441.4 | 30%, or 59% on the servers that log |
+| `manager.lazy_reclaim_age_seconds=3600` | | 445.1 | |
+
+The longer interval gains 0.6 points, and was not adopted. It takes the logs to the fill at which every server boots, and leaves a shed or a failure no space.
+Tighter packing leaves fewer logs still. A catch-up's energy follows its writes, not its boot. Treating a backlog as small up to 6% of a log instead of 2% still took 51 boots.

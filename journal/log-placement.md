@@ -65,3 +65,19 @@ is queueing on one volume that has not been spread yet.
 On 6 servers, seed 301 refused 92,584 writes in a day while the mean log fill was 3%. A busy volume logged
 on a saturated home, whose log filled in four hours. It now moves to another home or to a shared group at
 65%. The same run then refused none, and write p99 fell from 217 s to 39 ms.
+
+## Fewer groups
+
+A disk that takes appends is active whatever their rate, and 4% of its reads are slow. Each volume counted as at least 1/400 of a group, so the 600 volumes of `provider-week`
+on 12 servers had three groups for 21 MB/s. Request level, seed 41, Wednesday 09:30 to 10:27:
+
+| Most volumes, share of the transfer rate, writes/s | Active log disks | Disk W | Slow reads | Mean write p99 of 10 s, ms |
+| --- | --- | --- | --- | --- |
+| 400, 15%, 2,500 | 6.2 | 467 | 4,444 | 21.1 |
+| 1,000, 20%, 3,000 | 5.0 | 461 | 3,977 | 20.8 |
+| 1,667, 30%, 4,000 | 3.4 | 454 | 3,690 | 21.4 |
+
+The second column includes the first half hour. With limits of 40% and 6,000 and 1.6 times the load, or 34 MB/s, write p99 was 24 ms. The defaults are now 2,000, 20% and 3,000.
+A change of a group rewrites the state of each of its volumes, so larger groups cause more such commits for each written byte. That was not measured at full size.
+At request level the fullest log stayed at 66% in all these runs. With the flow model's steps of 60 s, the three plans that replace a pair let it pass 70%, and re-logging then filled logs and forced boots.
+That is lag of the model, so the policy does not compensate for it.
