@@ -22,6 +22,7 @@ an expected wake within 80% of its allowance. It stays `sleeping`, so its server
 | --- | --- | --- |
 | `provider-week`, flow, seed 31: volumes on target; disk W | 98.2%; 405 | 100%; 409 |
 | The same: reads over 1 s; W of spent start/stop budgets | 4,501; 15 | 1,691; 5 |
+| Friday evening and night, request level, seed 8, also with fewer log groups: volumes on target; disk W; reads over 1 s | 97.5%; 413; 1,507 | 100%; 419; 28 |
 | `office-week`, 24 servers, flow, seeds 501 / 502: disk W | 447 / 448 | 449 / 454 |
 
 | Option | Result |
@@ -31,6 +32,9 @@ an expected wake within 80% of its allowance. It stays `sleeping`, so its server
 | An allowance for every volume | Not built: a volume with 50 reads a week could never sleep. Below 500 a week it is not applied, which is half of the gate's threshold because the rate is an estimate. |
 | Without the condition that wakes recur in the cluster | A lone volume whose only use began with a stall never spun down again. A unit test showed it. |
 | Count only the stalls that the manager reports | Too few: a client with 16 requests in flight queues the rest. All reads of a report with a stall count. |
+
+On the first 60 hours of the trace fleet, the first version cost 25 W of 499, and only raised the volumes on target from 61 to 63%: its volumes miss through their own bursts, whatever spins.
+A volume therefore holds no disk once queueing alone has used twice its allowance, and does not override the sleep of cold disks while the cluster's target is unreachable.
 
 ## Misses without a stall
 
@@ -51,6 +55,11 @@ from a cold start and before any spreading, 9% of the volumes miss.
 Two violated windows lowered the bound from 0.3% to 0.002% for a day, and to 0.025% for one or two more. It now returns to 0.1% after six hours without a violation.
 Windows earn 1%, so the debt is still repaid. On unlabelled `night-pollers`, five days, flow, seeds 831 / 832, it gained 0.7 / 0 W with the same 2 / 1 violated windows.
 Neither run had a night with several violations, for which only the unit test shows the effect.
+
+## Not built: a limit on a disk's wake rate
+
+The proposal was to keep a disk spinning if its wakes would exceed its start/stop budget. Its aim was the volume gate, and the allowance already holds the disks of hourly readers.
+On the others, by arithmetic, every sleep of more than a minute saves energy, and the budget bounds the wear.
 
 ## The class `spinning`
 

@@ -137,6 +137,8 @@ struct PolicyParameters {
     double spent_share = 0.8;
     // It must afford a wake of this multiple of the expected size.
     double wake_size_factor = 3;
+    // It holds no disk once queueing alone has used this multiple of its allowance.
+    double lost_target_factor = 2;
     // Logs avoid its disks once queueing uses this share. The prior discounts its first slow reads.
     double min_pressure_share = 0.4;
     double prior_allowed_count = 5;

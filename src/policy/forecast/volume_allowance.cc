@@ -31,13 +31,12 @@ bool VolumeAllowance::IsRarelyRead() const {
 bool VolumeAllowance::CanAffordWake(double slow_share, double stalls_per_wake) const {
   const PolicyParameters::Allowance& parameters = kParameters.allowance;
   const double allowed_count = slow_share * read_count;
-  // Spinning disks do not repair a miss that queueing causes, so stalls then keep a share.
-  const double allowed_stall_count =
-      queued_read_count > allowed_count
-          ? allowed_count / 2
-          : (parameters.spent_share * allowed_count) - queued_read_count;
-  return IsRarelyRead() || stalled_read_count + (parameters.wake_size_factor * stalls_per_wake) <=
-                               allowed_stall_count;
+  // Spinning disks do not repair a miss that queueing causes.
+  const bool is_missed = queued_read_count > parameters.lost_target_factor *
+                                                 (allowed_count + parameters.prior_allowed_count);
+  return IsRarelyRead() || is_missed ||
+         stalled_read_count + queued_read_count + (parameters.wake_size_factor * stalls_per_wake) <=
+             parameters.spent_share * allowed_count;
 }
 
 double VolumeAllowance::GetQueueingPressure(double slow_share) const {

@@ -20,6 +20,7 @@ struct VolumeAllowance {
   // True if the volume has too few reads for a percentile. The target does not apply to it alone.
   bool IsRarelyRead() const;
   // True if it would still meet the target after one more wake of an expected `stalls_per_wake`.
+  // Also true if queueing alone makes it miss the target by far.
   // `slow_share` is the share of slow reads that the target allows.
   bool CanAffordWake(double slow_share, double stalls_per_wake) const;
   // From 0 while queueing uses little of the allowance, to 1 once it nearly uses all of it.

@@ -49,6 +49,11 @@ bool ExceedsOwnAllowance(const ClusterModel& model, const VolumeModel& volume,
          !volume.history.allowance().CanAffordWake(model.stall_budget.slow_share(), size);
 }
 
+bool IsCold(const ClusterModel& model, double first_read_rate) {
+  return model.stall_budget.IsTargetUnreachable() &&
+         first_read_rate * ToSeconds(24h) < kParameters.cold_sleep.max_first_reads_per_day;
+}
+
 // Returns the disks that must spin for the volumes that cannot afford a stall.
 DiskTable<bool> ApplyOwnAllowances(const ClusterModel& model,
                                    std::span<const VolumeModel* const> volumes,
@@ -59,7 +64,10 @@ DiskTable<bool> ApplyOwnAllowances(const ClusterModel& model,
     const bool is_exceeded = ExceedsOwnAllowance(model, volume, risks[index]);
     states.volumes[volume.id].exceeds_own_allowance = is_exceeded;
     if (!is_exceeded) continue;
-    for (const ServingDisk& disk : volume.serving_disks) must_spin[disk.id] = true;
+    const double first_read_rate = volume.history.usage().GetFirstReadRate();
+    for (const ServingDisk& disk : volume.serving_disks) {
+      if (!IsCold(model, disk.read_share * first_read_rate)) must_spin[disk.id] = true;
+    }
   }
   return must_spin;
 }
@@ -140,9 +148,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
       state.stall_decision = DecideWithoutCandidate(state, must_spin[disk.id]);
       state.needs_slot_power = false;
       if (entry == disk_candidates.end()) continue;
-      const bool is_cold = model.stall_budget.IsTargetUnreachable() &&
-                           first_read_rates[disk.id] * ToSeconds(24h) <
-                               kParameters.cold_sleep.max_first_reads_per_day;
+      const bool is_cold = IsCold(model, first_read_rates[disk.id]);
       state.stall_decision = ToStallDecision(is_selected[entry->second] || is_cold);
       const std::optional<size_t> power_off = candidates[entry->second].successor;
       state.needs_slot_power = power_off && !is_selected[*power_off] && !is_cold;

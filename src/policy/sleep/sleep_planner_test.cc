@@ -57,6 +57,14 @@ TEST_F(SleepPlannerTest, OftenReadVolumeSleepsUntilItHasSpentItsAllowance) {
   EXPECT_THAT(GetStallCount(), testing::AllOf(testing::Gt(100), testing::Le(720)));
 }
 
+TEST_F(SleepPlannerTest, VolumeThatQueueingMakesMissItsTargetSleeps) {
+  RunBursts(8, 1h, 4h);
+  ASSERT_TRUE(IsHomeSpinning());
+  cluster_.volumes.at(volume_).report.counters.slow_read_count += 50;
+  RunBursts(100, 1h, 1h);
+  EXPECT_FALSE(IsHomeSpinning());
+}
+
 TEST_F(SleepPlannerTest, AllowanceSurvivesAChangeOfLeader) {
   RunBursts(8, 1h, 6h);
   const std::string history = policy_->SaveHistory(volume_);
