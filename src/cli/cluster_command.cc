@@ -12,13 +12,13 @@
 #include "deployment/cluster_shutdown.h"
 #include "deployment/credentials.h"
 #include "deployment/host_memory.h"
+#include "metadata/cluster_record.h"
 #include "metadata/failure_domain.h"
 
 namespace spindown {
 namespace {
 
 constexpr uint32_t kDefaultNodeCount = 10;
-constexpr uint32_t kMaxNodeCount = 2000;
 constexpr uint32_t kMaxGatewayCount = 64;
 constexpr uint32_t kMaxPort = 65535;
 

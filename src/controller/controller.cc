@@ -8,6 +8,9 @@
 namespace spindown {
 namespace {
 
+// Of the election timeout. For each update of a mirror, etcd reads all records of all volumes.
+constexpr int kMirrorIntervalFactor = 8;
+
 std::unexpected<Error> MakeStandbyError() {
   return MakeError(ErrorCode::kNotLeader, "the controller is a standby");
 }
@@ -78,21 +81,26 @@ Task<> Controller::RunHistories() {
 
 Task<> Controller::RunTerms() {
   for (;;) {
+    MetadataMirror mirror(options_.metadata, options_.runtime.clock);
+    TaskScope standby;
+    standby.Spawn(
+        mirror.FollowStore(kMirrorIntervalFactor * options_.config.controller.election_timeout));
     co_await election_.Campaign();
+    standby.CancelAll();
     WaitQueue term_ended;
     TaskScope term;
-    term.Spawn(HoldTerm(term_ended));
+    term.Spawn(HoldTerm(mirror, term_ended));
     co_await term_ended.Wait();
   }
 }
 
-Task<> Controller::HoldTerm(WaitQueue& term_ended) {
+Task<> Controller::HoldTerm(MetadataMirror& mirror, WaitQueue& term_ended) {
   const absl::Cleanup destroy_leader = [this] {
     is_leader_ready_ = false;
     leader_.reset();
   };
   TaskScope startup;
-  startup.Spawn(StartLeader(term_ended));
+  startup.Spawn(StartLeader(mirror, term_ended));
   co_await election_.HoldTerm();
   term_ended.NotifyAll();
 }
@@ -103,10 +111,10 @@ Task<> Controller::WatchForSuccessor(WaitQueue& term_ended) {
   term_ended.NotifyAll();
 }
 
-Task<> Controller::StartLeader(WaitQueue& term_ended) {
+Task<> Controller::StartLeader(MetadataMirror& mirror, WaitQueue& term_ended) {
   constexpr Duration kRetryDelay = 5s;
   for (;; co_await options_.runtime.clock.SleepFor(kRetryDelay)) {
-    leader_ = std::make_unique<Leader>(options_, election_);
+    leader_ = std::make_unique<Leader>(options_, election_, mirror);
     TaskScope watch;
     watch.Spawn(WatchForSuccessor(term_ended));
     const Result<> started = co_await leader_->Start(start_time_);

@@ -33,9 +33,9 @@ class Controller {
   Task<> RunHistories();
   Task<> RunTerms();
   // Both notify `term_ended` when they learn of a later term.
-  Task<> HoldTerm(WaitQueue& term_ended);
+  Task<> HoldTerm(MetadataMirror& mirror, WaitQueue& term_ended);
   Task<> WatchForSuccessor(WaitQueue& term_ended);
-  Task<> StartLeader(WaitQueue& term_ended);
+  Task<> StartLeader(MetadataMirror& mirror, WaitQueue& term_ended);
 
   BatchingStore batches_;
   HistoryGuard history_guard_;

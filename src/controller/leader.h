@@ -62,12 +62,12 @@ struct ControllerOptions {
 // kTimeout, the operation may have taken effect.
 class Leader {
  public:
-  Leader(const ControllerOptions& options, const Election& election)
+  Leader(const ControllerOptions& options, const Election& election, MetadataMirror& mirror)
       : environment_(options.runtime, options.config),
         election_(election),
         bmc_(options.bmc),
         host_boot_time_(options.host_boot_time),
-        store_(options.runtime, options.metadata, election),
+        store_(options.runtime, options.metadata, election, mirror),
         events_(options.runtime, store_),
         planner_(options.runtime, options.config,
                  {options.make_policy, options.make_placer, options.run_job}, store_, events_,

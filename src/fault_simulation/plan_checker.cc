@@ -10,8 +10,10 @@ namespace {
 
 auto EncodeObservation(const VolumeObservation& volume) {
   const VolumeCommand command = volume.command.value_or(VolumeCommand());
+  VolumeReport report = volume.report;
+  report.homes.clear();
   return std::tuple(EncodeProtobuf(volume.record), EncodeProtobuf(volume.state),
-                    EncodeProtobuf(volume.report), volume.manager, volume.manager_hold_end,
+                    EncodeProtobuf(report), volume.manager, volume.manager_hold_end,
                     volume.command.has_value(), command.should_sleep, command.time);
 }
 

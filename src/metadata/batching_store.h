@@ -34,6 +34,9 @@ class BatchingStore final : public MetadataStore {
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
                                                    Revision min_revision) override;
+  Task<Result<uint64_t>> CountKeys(std::string prefix) override {
+    return store_.CountKeys(std::move(prefix));
+  }
   Task<Result<Revision>> Commit(Transaction transaction) override;
   bool ClearRevisionDecrease() override { return store_.ClearRevisionDecrease(); }
 

@@ -136,6 +136,14 @@ Transaction HistoryGuard::AddMarkerComparisons(Transaction transaction) const {
   return transaction;
 }
 
+Task<Result<uint64_t>> HistoryGuard::CountKeys(std::string prefix) {
+  const Result<uint64_t> count = co_await store_.CountKeys(std::move(prefix));
+  if (!count) co_return HandleError(count.error());
+  const Result<KeyValue> verified = co_await Get(kRenewalKey);
+  if (!verified) co_return ForwardError(verified);
+  co_return count;
+}
+
 Task<Result<Revision>> HistoryGuard::Commit(Transaction transaction) {
   while (!has_ended_) {
     if (markers_.empty()) co_return co_await store_.Commit(std::move(transaction));

@@ -31,6 +31,7 @@ class HistoryGuard final : public MetadataStore {
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
                                                    Revision min_revision) override;
+  Task<Result<uint64_t>> CountKeys(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
   // Returns `transaction` with the comparisons that Commit would add now.

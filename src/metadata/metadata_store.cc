@@ -21,6 +21,12 @@ Task<Result<std::vector<KeyValue>>> MetadataStore::ListModified(std::string pref
   co_return entries;
 }
 
+Task<Result<uint64_t>> MetadataStore::CountKeys(std::string prefix) {
+  const Result<std::vector<KeyValue>> entries = co_await List(std::move(prefix));
+  if (!entries) co_return ForwardError(entries);
+  co_return entries->size();
+}
+
 Task<Result<CommitOutcomes>> MetadataStore::CommitBatch(std::vector<Transaction> transactions) {
   CommitOutcomes outcomes;
   for (Transaction& transaction : transactions) {

@@ -65,6 +65,8 @@ class MetadataStore {
   // not transfer those.
   virtual Task<Result<std::vector<KeyValue>>> ListModified(std::string prefix,
                                                            Revision min_revision);
+  // Returns the size of List. The client of a server transfers no key.
+  virtual Task<Result<uint64_t>> CountKeys(std::string prefix);
   // Returns the revision of the modified keys, or kConflict if a comparison failed.
   virtual Task<Result<Revision>> Commit(Transaction transaction) = 0;
   // Like Commit for each of `transactions`, none of which modifies a key that another one uses. The

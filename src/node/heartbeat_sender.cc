@@ -87,7 +87,7 @@ Task<> HeartbeatSender::CallLeader(HeartbeatRequest request, Promise<Result<>> o
   const uint64_t called_term = leader_term_;
   const std::pair called_version(request.known_version, request.view_cursor);
   const uint64_t base_sequence = request.report ? request.report->base_sequence : 0;
-  const Result<HeartbeatResponse> response =
+  Result<HeartbeatResponse> response =
       co_await CallPeer(options_.runtime.network, *leader_, std::move(request),
                         std::max(options_.interval, kLateResponseTimeout));
   if (!response) co_return outcome.SetValue(ForwardError(response));
@@ -123,7 +123,7 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
   return request;
 }
 
-void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
+void HeartbeatSender::HandleResponse(HeartbeatResponse& response) {
   if (response.version < known_version_ && response.refusal.empty()) {
     options_.runtime.probes.RecordHit("node.outdated_heartbeat_response");
     leader_.reset();
@@ -134,6 +134,7 @@ void HeartbeatSender::HandleResponse(const HeartbeatResponse& response) {
   RecordLeaderTime(response.send_time);
   view_cursor_ = response.view_cursor;
   if (response.position) position_ = response.position;
+  deltas_.ExpandResponse(response);
   options_.apply_response(response);
 }
 

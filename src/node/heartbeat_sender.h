@@ -8,6 +8,7 @@
 #include "metadata/metadata_store.h"
 #include "node/heartbeat_delay_sampler.h"
 #include "node/report_filter.h"
+#include "rpc/control_delta.h"
 #include "rpc/control_messages.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -22,7 +23,7 @@ struct HeartbeatSenderOptions {
   HeartbeatRequest identity;  // With `node`, `boot_id` and `process_id` set.
   std::function<NodeReport()> build_report;
   std::function<Revision()> get_unlisted_revision;
-  // Receives the responses in version order.
+  // Receives the responses in version order, without deltas.
   std::function<void(const HeartbeatResponse&)> apply_response;
   std::function<Duration()> get_cpu_time;  // See NodeOptions.
 };
@@ -51,7 +52,7 @@ class HeartbeatSender {
   Task<Result<>> SendHeartbeat(HeartbeatRequest request, bool is_periodic, TaskScope& calls);
   Task<> CallLeader(HeartbeatRequest request, Promise<Result<>> outcome);
   HeartbeatRequest BuildRequest();
-  void HandleResponse(const HeartbeatResponse& response);
+  void HandleResponse(HeartbeatResponse& response);
   Task<> FindLeader();
 
   HeartbeatSenderOptions options_;
@@ -65,6 +66,7 @@ class HeartbeatSender {
   TimePoint late_leader_expiry_time_;
   ReportFilter report_filter_;
   HeartbeatDelaySampler delay_sampler_{options_.runtime.clock, options_.get_cpu_time};
+  ControlDeltaDecoder deltas_;
   bool is_report_requested_ = false;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;

@@ -126,6 +126,16 @@ TEST_F(NodeTest, AllocatedIdSurvivesRestartsAndAnEmptyDirectory) {
   EXPECT_EQ(controller_->heartbeats.back().boot_id, 3U);
 }
 
+TEST_F(NodeTest, NewNodeBeyondTheLimitIsRefusedUntilAnotherIsRemoved) {
+  for (NodeId id = 1; id <= kMaxNodeCount; ++id) PutRecord(id, NodeRecord{.id = id});
+  StartNode();
+  EXPECT_THAT(GetRefusal(), HasSubstr("the cluster has the maximum of 1000 nodes"));
+  PutRecord(1, NodeRecord{.id = 1, .is_removed = true});
+  StartNode();
+  StartNode();
+  EXPECT_EQ(GetNodeRecord(kMaxNodeCount + 1).boot_id, 2U);
+}
+
 TEST_F(NodeTest, DirectoryOfFormat3GetsTheCurrentVersion) {
   StartNode();
   node_.reset();

@@ -63,6 +63,18 @@ Task<Result<Stored<NodeRecord>>> LoadNodeRecord(const NodeOptions& options, Node
   co_return stored;
 }
 
+// Nodes that join at once can exceed the limit slightly. Every member can restart.
+Task<Result<>> CheckNodeLimit(MetadataStore& metadata, NodeId new_node) {
+  if (new_node <= kMaxNodeCount) co_return {};
+  const auto nodes = co_await ListRecords<NodeRecord>(metadata);
+  if (!nodes) co_return ForwardError(nodes);
+  const size_t member_count =
+      std::ranges::count_if(*nodes, [](const auto& node) { return !node.record.is_removed; });
+  if (member_count < kMaxNodeCount) co_return {};
+  co_return MakeError(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} nodes",
+                      kMaxNodeCount);
+}
+
 Result<NodeRecord> DescribeNextBoot(const NodeOptions& options, const NodeRecord& previous) {
   if (previous.is_removed) {
     return MakeError(ErrorCode::kPermissionDenied,
@@ -126,6 +138,10 @@ Task<Result<NodeRecord>> IncrementBootId(const NodeOptions& options, NodeId node
                                          uint64_t cluster_id) {
   const Result<Stored<NodeRecord>> previous = co_await LoadNodeRecord(options, node);
   if (!previous) co_return ForwardError(previous);
+  if (previous->revision == 0) {
+    const Result<> admitted = co_await CheckNodeLimit(options.metadata, previous->record.id);
+    if (!admitted) co_return ForwardError(admitted);
+  }
   Result<NodeRecord> record = DescribeNextBoot(options, previous->record);
   if (!record) co_return record;
   const Result<> claimed = co_await options.disks.ClaimDisks(cluster_id, record->id);

@@ -13,8 +13,28 @@ namespace {
 // report could not complete, such as a read of the VolumeState.
 constexpr uint64_t kRefreshPeriodCount = 12;
 
-size_t HashWithoutAges(VolumeReport report) {
-  for (HomeDiskReport& disk : report.home_disks) disk.pending_age = {};
+// Moves what changes with each request from `report` to the result. Neither has the ages.
+VolumeReport ExtractActivity(VolumeReport& report) {
+  VolumeReport activity;
+  const auto move_fields = [](auto& source, auto& target, auto... members) {
+    (std::swap(source.*members, target.*members), ...);
+  };
+  move_fields(report, activity, &VolumeReport::counters, &VolumeReport::offloaded_bytes,
+              &VolumeReport::backlog_fraction, &VolumeReport::last_wake_reason,
+              &VolumeReport::read_latency_counts, &VolumeReport::open_streams,
+              &VolumeReport::run_read_counts, &VolumeReport::allocated_size);
+  move_fields(report.snapshots, activity.snapshots, &SnapshotReport::used_size);
+  for (HomeDiskReport& disk : report.home_disks) {
+    move_fields(disk, activity.home_disks.emplace_back(), &HomeDiskReport::pending_bytes);
+    disk.pending_age = {};
+  }
+  for (StreamCopies& stream : report.stream_copies) {
+    move_fields(stream, activity.stream_copies.emplace_back(), &StreamCopies::record_count);
+  }
+  return activity;
+}
+
+size_t HashReport(const VolumeReport& report) {
   return std::hash<std::string>()(EncodeProtobuf(report));
 }
 
@@ -25,6 +45,11 @@ bool HasPendingAge(const VolumeReport& report) {
 
 }  // namespace
 
+bool ReportFilter::UpdatePart(size_t hash, bool is_due, ReportedPart& part) const {
+  if (part.change_sequence == 0 || part.hash != hash || is_due) part = {hash, sequence_};
+  return part.change_sequence > acknowledged_sequence_;
+}
+
 void ReportFilter::FilterReport(NodeReport& report, bool is_periodic) {
   report.sequence = ++sequence_;
   report.base_sequence = acknowledged_sequence_;
@@ -32,13 +57,15 @@ void ReportFilter::FilterReport(NodeReport& report, bool is_periodic) {
   std::map<VolumeId, ReportedVolume> previous = std::exchange(volumes_, {});
   for (VolumeReport& volume : std::exchange(report.volumes, {})) {
     ReportedVolume& reported = volumes_[volume.volume] = previous[volume.volume];
-    const size_t hash = HashWithoutAges(volume);
     const bool is_refresh_due = (volume.volume + periodic_report_count_) % kRefreshPeriodCount == 0;
-    if (reported.change_sequence == 0 || reported.hash != hash ||
-        (is_periodic && (is_refresh_due || HasPendingAge(volume)))) {
-      reported = {hash, sequence_};
-    }
-    if (reported.change_sequence > acknowledged_sequence_) {
+    VolumeReport rest = volume;
+    const bool has_new_activity = UpdatePart(
+        HashReport(ExtractActivity(rest)), is_periodic && HasPendingAge(volume), reported.activity);
+    if (UpdatePart(HashReport(rest), is_periodic && is_refresh_due, reported.rest)) {
+      report.volumes.push_back(std::move(volume));
+    } else if (has_new_activity) {
+      volume.has_only_activity = true;
+      volume.homes.clear();
       report.volumes.push_back(std::move(volume));
     } else {
       report.unchanged_volumes.push_back(volume.volume);

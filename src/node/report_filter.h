@@ -11,7 +11,8 @@ namespace spindown {
 //
 // A report includes each volume that has changed since the last report that the leader has
 // acknowledged. A leader that has applied that report, or a later one, is therefore current after
-// applying it, whichever reports were lost in between.
+// applying it, whichever reports were lost in between. The same rule sets
+// VolumeReport::has_only_activity.
 class ReportFilter {
  public:
   // Sets the sequence numbers of `report`, and moves volumes to `unchanged_volumes`. Only a
@@ -21,10 +22,17 @@ class ReportFilter {
   void SetAcknowledgedSequence(uint64_t sequence) { acknowledged_sequence_ = sequence; }
 
  private:
-  struct ReportedVolume {
+  struct ReportedPart {
     size_t hash = 0;
     uint64_t change_sequence = 0;  // Of the first report with the current contents.
   };
+  struct ReportedVolume {
+    ReportedPart activity;
+    ReportedPart rest;
+  };
+
+  // Returns true if the leader may lack the part.
+  bool UpdatePart(size_t hash, bool is_due, ReportedPart& part) const;
 
   std::map<VolumeId, ReportedVolume> volumes_;
   uint64_t sequence_ = 0;

@@ -48,7 +48,8 @@ struct VolumeObservation {
   VolumeState state;    // Its streams and homes are current; its watermarks and indexes are not.
   uint64_t change_count = 0;  // Incremented when `record` or `state` changes.
   NodeId manager = 0;
-  // The latest report. The controller keeps its counters cumulative across epochs.
+  // The latest report. The controller keeps its counters cumulative across epochs. A policy must
+  // not depend on `report.homes`.
   VolumeReport report;
   std::optional<VolumeCommand> command;
   // Model time. This policy has not chosen `manager`, but keeps it until then if its node stays on.

@@ -137,6 +137,9 @@ struct VolumeReport {
   uint64_t allocated_size = 0;  // Without snapshots.
   SnapshotReport snapshots;
   std::vector<HomeReport> homes;  // Sorted by ID. Empty until the manager has stored runs.
+  // Since NodeReport::base_sequence only the counters, the backlog and the progress of the streams
+  // have changed. `homes` is then omitted.
+  bool has_only_activity = false;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,
@@ -206,7 +209,7 @@ struct VolumeDirective {
 
 struct NodeDirective {
   std::vector<DiskDirective> disks;
-  // Every volume that this node manages. The node stops all other managers.
+  // Sorted. Every volume that this node manages. The node stops all other managers.
   std::vector<VolumeDirective> volumes;
   uint32_t max_concurrent_spin_ups = 0;  // 0: the node's own limit. A watt cap lowers it.
   // Nonzero: the node holds no needed copy. It swaps kDraining to kOff if its NodeRecord still has
@@ -231,6 +234,12 @@ struct LeaderTime {
   auto operator<=>(const LeaderTime&) const = default;
 };
 
+struct DiskViewChange {
+  DiskId id;
+  DiskView view;
+};
+
+// ControlDeltaDecoder completes its deltas.
 struct HeartbeatResponse {
   ControlVersion version;
   std::vector<NodeView> changed_nodes;     // Since `known_version`; all of them in a new term.
@@ -245,6 +254,10 @@ struct HeartbeatResponse {
   std::string refusal;  // If not empty, the node must exit: the store was rolled back or restored.
   LeaderTime send_time;
   uint64_t report_sequence = 0;  // Of the last NodeReport that this leader has applied.
+  // Since `known_version`, of the nodes whose views have no other change.
+  std::vector<DiskViewChange> changed_disks;
+  // No volume has left `directive` since `known_version`, and it lists only the changed ones.
+  bool omits_unchanged_volumes = false;
 };
 
 struct MemoryReport {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/election/election.h"
+#include "controller/election/metadata_mirror.h"
 #include "controller/state/time_slicer.h"
 #include "metadata/records.h"
 #include "runtime/future.h"
@@ -22,8 +23,9 @@ Transaction::Put MakePut(const Id& id, const Record& record) {
 // unknown, and every transaction is conditional on the term.
 class LeaderStore {
  public:
-  LeaderStore(Runtime& runtime, MetadataStore& metadata, const Election& election)
-      : runtime_(runtime), metadata_(metadata), election_(election) {}
+  LeaderStore(Runtime& runtime, MetadataStore& metadata, const Election& election,
+              MetadataMirror& mirror)
+      : runtime_(runtime), metadata_(metadata), election_(election), mirror_(mirror) {}
 
   // Fails with kUnavailable unless the term is renewed within a few seconds. It keeps an operation
   // from blocking during an outage, and a deposed leader from commanding a BMC.
@@ -54,8 +56,8 @@ class LeaderStore {
   template <typename Record>
   Task<Result<std::vector<Stored<Record>>>> List(Revision min_revision = 0,
                                                  std::string name_prefix = "") {
-    auto entries = co_await Retry(
-        [&] { return metadata_.ListModified(MakeKey<Record>(name_prefix), min_revision); });
+    auto entries =
+        co_await Retry([&] { return mirror_.List(MakeKey<Record>(name_prefix), min_revision); });
     if (!entries) co_return ForwardError(entries);
     std::vector<Stored<Record>> records;
     TimeSlicer slicer(runtime_.clock);
@@ -121,6 +123,7 @@ class LeaderStore {
   Runtime& runtime_;
   MetadataStore& metadata_;
   const Election& election_;
+  MetadataMirror& mirror_;
   Semaphore requests_{kMaxConcurrentRequestCount};
   // One for each volume that is locked.
   std::deque<GroupMember> pending_members_;

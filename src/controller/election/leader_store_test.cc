@@ -34,7 +34,8 @@ TEST(LeaderStoreTest, DelayedCreationDoesNotUndoDeletion) {
   TransactionRecorder recorder(client);
   Election election(process.runtime(), client, 2s, "");
   world.RunToCompletion(election.Campaign());
-  LeaderStore store(process.runtime(), recorder, election);
+  MetadataMirror mirror(recorder, process.clock());
+  LeaderStore store(process.runtime(), recorder, election, mirror);
 
   ASSERT_TRUE(world.RunToCompletion(store.Write({.puts = {{"cap", "7 machines"}}})));
   const Transaction creation = recorder.last_transaction;

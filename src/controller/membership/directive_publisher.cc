@@ -27,7 +27,10 @@ void DirectivePublisher::PublishPlan() {
   for (const auto& [id, node] : cluster_.nodes()) {
     // The epochs of these volumes name an earlier boot.
     Publication& publication = publications_[id];
-    if (publication.directive_boot_id != node.record().boot_id) publication.directive.volumes = {};
+    if (publication.directive_boot_id == node.record().boot_id) continue;
+    publication.directive.volumes = {};
+    publication.volume_sequences = {};
+    publication.removal_sequence = sequence_ + 1;
   }
   if (std::exchange(should_quiesce_, limits_.is_shutting_down()) != limits_.is_shutting_down()) {
     for (const auto& [id, volume] : cluster_.volumes()) changed_volumes_.insert(id);
@@ -59,23 +62,47 @@ HeartbeatResponse DirectivePublisher::BuildResponse(const NodeEntry& node,
     return version.term == store_.term() ? version.sequence : 0;
   };
   const uint64_t view_sequence = get_sequence(request.view_cursor.value_or(request.known_version));
+  // The cursor skips the views of earlier pages. The others are still those of the known version.
+  const uint64_t known_sequence = get_sequence(request.known_version);
+  size_t view_count = 0;
   for (auto view = views_by_sequence_.upper_bound(view_sequence); view != views_by_sequence_.end();
        ++view) {
-    if (response.changed_nodes.size() == kMaxViewsPerResponse) {
+    if (view_count++ == kMaxViewsPerResponse) {
       response.version = std::min(response.version, request.known_version);
       response.view_cursor = {store_.term(), view->first - 1};
       return response;
     }
-    response.changed_nodes.push_back(*view->second);
+    AddView(*view->second, std::min(known_sequence, view_sequence), response);
   }
   // The directive of an earlier boot would restart managers within their epochs.
   const auto found = publications_.find(node.id());
-  if (found != publications_.end() &&
-      found->second.directive_sequence > get_sequence(request.known_version) &&
+  if (found != publications_.end() && found->second.directive_sequence > known_sequence &&
       found->second.directive_boot_id == node.record().boot_id) {
-    response.directive = found->second.directive;
+    AddDirective(found->second, known_sequence, response);
   }
   return response;
+}
+
+void DirectivePublisher::AddView(const Publication& publication, uint64_t known_sequence,
+                                 HeartbeatResponse& response) {
+  const NodeView& view = publication.view;
+  if (publication.node_sequence > known_sequence) return response.changed_nodes.push_back(view);
+  for (uint32_t index = 0; index < view.disks.size(); ++index) {
+    if (publication.disk_sequences[index] <= known_sequence) continue;
+    response.changed_disks.push_back({{view.id, index}, view.disks[index]});
+  }
+}
+
+void DirectivePublisher::AddDirective(const Publication& publication, uint64_t known_sequence,
+                                      HeartbeatResponse& response) {
+  response.directive = publication.directive;
+  if (known_sequence == 0 || publication.removal_sequence > known_sequence) return;
+  response.omits_unchanged_volumes = true;
+  std::vector<VolumeDirective> volumes = std::exchange(response.directive->volumes, {});
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    if (publication.volume_sequences[index] <= known_sequence) continue;
+    response.directive->volumes.push_back(std::move(volumes[index]));
+  }
 }
 
 void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publication) {
@@ -117,10 +144,18 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
     }
   }
   if (view == publication.view) return;
-  publication.view = view;
   views_by_sequence_.erase(publication.view_sequence);
   publication.view_sequence = ++sequence_;
-  views_by_sequence_.emplace(sequence_, &publication.view);
+  views_by_sequence_.emplace(sequence_, &publication);
+  std::vector<DiskView>& disks = publication.view.disks;
+  publication.disk_sequences.resize(view.disks.size());
+  for (size_t index = 0; index < std::min(disks.size(), view.disks.size()); ++index) {
+    if (std::exchange(disks[index], view.disks[index]) == view.disks[index]) continue;
+    publication.disk_sequences[index] = sequence_;
+  }
+  if (view == publication.view) return;
+  publication.view = view;
+  publication.node_sequence = sequence_;
 }
 
 // A node that is marked failed keeps its volumes until they have new epochs: it may still run.
@@ -139,7 +174,10 @@ void DirectivePublisher::PublishVolume(VolumeId id) {
     std::vector<VolumeDirective>& directives = publication.directive.volumes;
     if (const auto found = find_position(directives);
         found != directives.end() && found->volume == id) {
+      std::vector<uint64_t>& sequences = publication.volume_sequences;
+      sequences.erase(sequences.begin() + (found - directives.begin()));
       directives.erase(found);
+      publication.removal_sequence = sequence_ + 1;
       publication.has_changed_volumes = true;
     }
     published_managers_.erase(previous);
@@ -149,7 +187,9 @@ void DirectivePublisher::PublishVolume(VolumeId id) {
   Publication& publication = publications_.at(node->id());
   std::vector<VolumeDirective>& directives = publication.directive.volumes;
   auto position = find_position(directives);
+  const ptrdiff_t index = position - directives.begin();
   if (position == directives.end() || position->volume != id) {
+    publication.volume_sequences.emplace(publication.volume_sequences.begin() + index);
     position = directives.emplace(position);
   }
   VolumeDirective directive{.volume = id,
@@ -159,6 +199,7 @@ void DirectivePublisher::PublishVolume(VolumeId id) {
                             .should_quiesce = should_quiesce_};
   if (*position == directive) return;
   *position = std::move(directive);
+  publication.volume_sequences[index] = sequence_ + 1;
   publication.has_changed_volumes = true;
 }
 

@@ -35,19 +35,30 @@ class DirectivePublisher {
   void PublishPlan();
   // Publishes the reported disk states of `node` without waiting for the next plan.
   void PublishDiskStates(const NodeEntry& node);
-  // Takes time proportional to the size of the response.
+  // Takes time proportional to the changed views, and to the volumes of a changed directive.
   HeartbeatResponse BuildResponse(const NodeEntry& node, const HeartbeatRequest& request) const;
 
  private:
   struct Publication {
     NodeView view;
     uint64_t view_sequence = 0;
+    uint64_t node_sequence = 0;  // Of the last change of `view` outside its DiskViews.
+    std::vector<uint64_t> disk_sequences;
     NodeDirective directive;
     BootId directive_boot_id = 0;
     uint64_t directive_sequence = 0;
     bool has_changed_volumes = false;  // Since `directive_sequence`.
+    // These exceed each version that was sent before the change, and no version that was sent
+    // after.
+    std::vector<uint64_t> volume_sequences;  // Parallel to the volumes of `directive`.
+    uint64_t removal_sequence = 0;           // Of the last removal of a volume.
   };
 
+  // Both add what a node lacks that has the version `known_sequence` of this term.
+  static void AddView(const Publication& publication, uint64_t known_sequence,
+                      HeartbeatResponse& response);
+  static void AddDirective(const Publication& publication, uint64_t known_sequence,
+                           HeartbeatResponse& response);
   void PublishView(const NodeEntry& node, Publication& publication);
   void PublishVolume(VolumeId id);
   // Returns true if the directive has changed.
@@ -63,7 +74,7 @@ class DirectivePublisher {
   NodeProber& prober_;
   uint64_t sequence_ = 0;
   std::map<NodeId, Publication> publications_;
-  std::map<uint64_t, const NodeView*> views_by_sequence_;
+  std::map<uint64_t, const Publication*> views_by_sequence_;
   NodeView draft_view_;
   NodeDirective draft_directive_;
   VolumeIdSet& changed_volumes_ = cluster_.SubscribeToVolumes(VolumeChange::kPlan);

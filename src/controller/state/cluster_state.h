@@ -118,6 +118,7 @@ using VolumeIdSet = absl::btree_set<VolumeId>;
 
 // In ascending significance.
 enum class VolumeChange : uint8_t {
+  kActivity,     // See VolumeReport::has_only_activity.
   kPlan,         // Its VolumePlan.
   kObservation,  // Anything in its VolumeEntry.
   kHomes,        // Its record, its homes or its existence.

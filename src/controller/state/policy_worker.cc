@@ -49,12 +49,12 @@ Task<> PolicyWorker::UpdateObservation() {
 
 void PolicyWorker::CopyVolume(VolumeId id) {
   context_->unplanned_ids.insert(id);
-  const VolumeEntry* const volume = cluster_.FindVolume(id);
+  VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume == nullptr) {
     context_->observation.volumes.erase(id);
     return;
   }
-  const auto& [record, state, change_count, manager, report, command, manager_hold_end] =
+  auto& [record, state, change_count, manager, report, command, manager_hold_end] =
       volume->observation;
   VolumeObservation& target = context_->observation.volumes[id];
   if (std::exchange(target.change_count, change_count) != change_count) {
@@ -62,7 +62,9 @@ void PolicyWorker::CopyVolume(VolumeId id) {
     target.state = state;
   }
   target.manager = manager;
+  std::vector<HomeReport> homes = std::exchange(report.homes, {});
   target.report = report;
+  report.homes = std::move(homes);
   target.command = command;
   target.manager_hold_end = manager_hold_end;
 }

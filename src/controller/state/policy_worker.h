@@ -60,7 +60,7 @@ class PolicyWorker {
   Clock& model_clock_;
   ClusterState& cluster_;
   JobRunner run_job_;
-  VolumeIdSet& changes_ = cluster_.SubscribeToVolumes();
+  VolumeIdSet& changes_ = cluster_.SubscribeToVolumes(VolumeChange::kActivity);
   std::shared_ptr<Context> context_ = std::make_shared<Context>();
   Semaphore mutex_{1};
   TaskScope tasks_;

@@ -9,7 +9,7 @@ namespace spindown {
 // The volumes that satisfy a predicate, which it evaluates only for those that have changed.
 class VolumeFilter {
  public:
-  // Must depend on the VolumeEntry alone.
+  // Must depend on the VolumeEntry alone, and not on what VolumeChange::kActivity covers.
   using Predicate = bool (*)(const VolumeEntry&);
 
   VolumeFilter(ClusterState& cluster, Predicate predicate)

@@ -1,6 +1,7 @@
 #include "controller/testing/fake_server.h"
 
 #include <utility>
+#include "rpc/control_delta.h"
 
 #include "metadata/leader_record.h"
 #include "rpc/restore_messages.h"
@@ -94,6 +95,7 @@ Task<> FakeServer::ShutDownSoon() {
 
 Task<> FakeServer::SendHeartbeats(BootId boot_id) {
   Clock& clock = process_->clock();
+  ControlDeltaDecoder deltas;
   for (ControlVersion version; !TryCommitPowerOff();) {
     co_await heartbeat_requested_.WaitUntil(clock,
                                             clock.GetTime() + config_.node.heartbeat_interval);
@@ -106,11 +108,12 @@ Task<> FakeServer::SendHeartbeats(BootId boot_id) {
     request.restore_generation = restore_generation;
     request.unlisted_revision = unlisted_revision;
     request.previous_delay = heartbeat_delay;
-    const auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
-                                            std::move(request), 500ms);
+    auto response = co_await CallPeer(network, network.ResolvePeer(leader.record.address),
+                                      std::move(request), 500ms);
     if (!response || response->version < version) continue;
     version = response->version;
     leader_time_ = std::max(leader_time_, response->send_time);
+    deltas.ExpandResponse(*response);
     received_view_count += response->changed_nodes.size();
     for (const NodeView& view : response->changed_nodes) views[view.id] = view;
     if (!response->directive) continue;

@@ -155,6 +155,12 @@ TYPED_TEST(MetadataConformanceTest, ListCanOmitKeysThatWereNotModified) {
               ElementsAre(FieldsAre("b", "new", revision)));
 }
 
+TYPED_TEST(MetadataConformanceTest, CountsTheKeysOfAPrefix) {
+  ASSERT_TRUE(this->CommitTransaction({.puts = {{"a/1", ""}, {"a/2", ""}, {"b/1", ""}}}));
+  EXPECT_EQ(this->backend.RunTask(this->backend.store->CountKeys("a/")).value(), 2);
+  EXPECT_EQ(this->backend.RunTask(this->backend.store->CountKeys("c/")).value(), 0);
+}
+
 using EtcdIsolationTest = MetadataConformanceTest<EtcdBackend>;
 
 TEST_F(EtcdIsolationTest, OtherPrefixesAndClientCertificatesSeeNoKeys) {

@@ -107,6 +107,7 @@ std::string EncodeEtcdRange(const EtcdRangeRequest& request) {
   return json{{"key", Base64Escape(request.key)},
               {"range_end", Base64Escape(request.range_end)},
               {"limit", request.limit},
+              {"count_only", request.is_count_only},
               {"min_mod_revision", std::to_string(request.min_revision)},
               {"revision", std::to_string(request.revision)}}
       .dump();
@@ -148,7 +149,8 @@ Result<EtcdRangeResponse> DecodeEtcdRange(std::string_view body) try {
   json response = json::parse(body);
   EtcdRangeResponse range{.store_revision = DecodeStoreRevision(response),
                           .raft_term = std::stoull(response["header"].value("raft_term", "0")),
-                          .has_more = response.value("more", false)};
+                          .has_more = response.value("more", false),
+                          .key_count = std::stoull(response.value("count", "0"))};
   for (const json& entry : response["kvs"]) range.entries.push_back(DecodeEntry(entry));
   for (json& part : response["responses"]) {
     for (const json& entry : part["response_range"]["kvs"]) {

@@ -18,6 +18,7 @@ struct EtcdRangeRequest {
   uint32_t limit = 0;         // 0 means no limit.
   Revision revision = 0;      // 0 means the latest.
   Revision min_revision = 0;  // Of the returned keys.
+  bool is_count_only = false;
 };
 
 struct EtcdRangeResponse {
@@ -25,6 +26,7 @@ struct EtcdRangeResponse {
   uint64_t raft_term = 0;
   std::vector<KeyValue> entries;
   bool has_more = false;
+  uint64_t key_count = 0;  // In the range.
 };
 
 std::string_view RemoveEtcdChecksum(std::string_view stored);

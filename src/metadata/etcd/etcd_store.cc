@@ -145,6 +145,14 @@ class EtcdStore final : public MetadataStore {
     }
   }
 
+  Task<Result<uint64_t>> CountKeys(std::string prefix) override {
+    EtcdRangeRequest request{.key = options_.key_prefix + prefix, .is_count_only = true};
+    request.range_end = GetPrefixRangeEnd(request.key);
+    const Result<EtcdRangeResponse> range = co_await ReadRange(std::move(request));
+    if (!range) co_return ForwardError(range);
+    co_return range->key_count;
+  }
+
   Task<Result<Revision>> Commit(Transaction transaction) override {
     const Result<std::string> body =
         co_await SendTransaction(EncodeEtcdTransaction(transaction, options_.key_prefix));

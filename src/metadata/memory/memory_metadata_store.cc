@@ -36,7 +36,7 @@ void CheckTransactionLimits(std::span<const Transaction> transactions) {
   }
 }
 
-size_t CountKeys(const Transaction& transaction) {
+size_t CountTransactionKeys(const Transaction& transaction) {
   return transaction.comparisons.size() + transaction.puts.size() + transaction.deletes.size();
 }
 
@@ -183,7 +183,7 @@ Task<Result<std::vector<KeyValue>>> MemoryMetadataStore::List(std::string prefix
 }
 
 Task<Result<Revision>> MemoryMetadataStore::Commit(Transaction transaction) {
-  const size_t key_count = CountKeys(transaction);
+  const size_t key_count = CountTransactionKeys(transaction);
   return CallServer<Revision>(
       /*is_commit=*/true, key_count,
       [transaction = std::move(transaction)](auto& server) { return server.Commit(transaction); });
@@ -192,7 +192,9 @@ Task<Result<Revision>> MemoryMetadataStore::Commit(Transaction transaction) {
 Task<Result<CommitOutcomes>> MemoryMetadataStore::CommitBatch(
     std::vector<Transaction> transactions) {
   size_t key_count = 0;
-  for (const Transaction& transaction : transactions) key_count += CountKeys(transaction);
+  for (const Transaction& transaction : transactions) {
+    key_count += CountTransactionKeys(transaction);
+  }
   return CallServer<CommitOutcomes>(
       /*is_commit=*/true, key_count,
       [batch = std::move(transactions)](auto& server) { return server.CommitBatch(batch); });

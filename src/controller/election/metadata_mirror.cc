@@ -1,0 +1,89 @@
+#include "controller/election/metadata_mirror.h"
+
+#include <absl/strings/numbers.h>
+
+#include <array>
+#include <utility>
+
+#include "metadata/leader_record.h"
+#include "metadata/power_records.h"
+#include "metadata/records.h"
+#include "metadata/retention_records.h"
+#include "metadata/schema.h"
+
+namespace spindown {
+namespace {
+
+// Each is followed by a volume ID.
+constexpr std::array kCopiedPrefixes = {VolumeRecord::kKeyPrefix, VolumeState::kKeyPrefix,
+                                        EpochRecord::kKeyPrefix, HistoryRecord::kKeyPrefix};
+
+// A key that a manager creates between the count and the list causes a second attempt.
+constexpr int kMaxAttemptCount = 2;
+
+bool IsOfDeletedVolume(std::string_view id_text, const DeletedVolumesRecord& deleted) {
+  VolumeId id = 0;
+  return absl::SimpleAtoi(std::string(id_text), &id) && deleted.ids.Contains(id);
+}
+
+}  // namespace
+
+Task<> MetadataMirror::FollowStore(Duration interval) {
+  for (;;) {
+    co_await clock_.SleepFor(interval);
+    for (const std::string_view prefix : kCopiedPrefixes) {
+      std::ignore = co_await UpdateCopy(std::string(prefix), copies_[std::string(prefix)]);
+    }
+  }
+}
+
+// No key is deleted meanwhile, since only the leader deletes them. The copy has all keys that were
+// counted, so an equal count proves that it has no other.
+Task<Result<std::vector<KeyValue>>> MetadataMirror::List(std::string prefix,
+                                                         Revision min_revision) {
+  auto copy = min_revision == 0 ? copies_.extract(prefix) : decltype(copies_)::node_type();
+  for (int attempt = 0; copy && copy.mapped().revision != 0 && attempt < kMaxAttemptCount;
+       ++attempt) {
+    const Result<uint64_t> key_count = co_await store_.CountKeys(prefix);
+    if (!key_count || !co_await UpdateCopy(prefix, copy.mapped())) continue;
+    if (copy.mapped().revision == 0 || copy.mapped().entries.size() != *key_count) continue;
+    std::vector<KeyValue> entries;
+    entries.reserve(*key_count);
+    for (auto& [key, entry] : copy.mapped().entries) entries.push_back(std::move(entry));
+    co_return entries;
+  }
+  copy = {};
+  co_return co_await store_.ListModified(std::move(prefix), min_revision);
+}
+
+// It changes `copy` only after its last suspension.
+Task<Result<>> MetadataMirror::UpdateCopy(std::string prefix, Copy& copy) {
+  const Result<KeyValue> renewal = co_await store_.Get(kRenewalKey);
+  if (!renewal) co_return ForwardError(renewal);
+  Result<std::vector<KeyValue>> modified = co_await store_.ListModified(prefix, copy.revision + 1);
+  if (!modified) co_return ForwardError(modified);
+  const auto deleted = co_await GetRecordOrDefault<DeletedVolumesRecord>(store_, std::string());
+  if (!deleted) co_return ForwardError(deleted);
+
+  std::erase_if(copy.entries, [&](const auto& entry) {
+    return IsOfDeletedVolume(std::string_view(entry.first).substr(prefix.size()), deleted->record);
+  });
+  // A commit after the previous renewal can have been rolled back unnoticed. Otherwise it is
+  // listed.
+  const auto was_rolled_back = [&](const auto& entry) {
+    return entry.second.revision > copy.revision &&
+           !std::ranges::binary_search(*modified, entry.first, {}, &KeyValue::key);
+  };
+  if (std::ranges::any_of(copy.entries, was_rolled_back)) {
+    copy = {};
+    co_return {};
+  }
+  for (KeyValue& entry : *modified) {
+    KeyValue& copied = copy.entries[entry.key];
+    copied = std::move(entry);
+  }
+  copy.revision = renewal->revision;
+  co_return {};
+}
+
+}  // namespace spindown
