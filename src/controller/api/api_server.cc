@@ -147,7 +147,7 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
   }
   const ApiCall call{.controller = controller_,
                      .etcd_health = etcd_health_,
-                     .summary_cache = summary_cache_,
+                     .summarizer = summarizer_,
                      .certificates = certificates_,
                      .target = *target,
                      .parameters = *MatchPath(route->path, target->path),

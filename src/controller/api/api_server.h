@@ -4,7 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "controller/api/volume_scan.h"
+#include "controller/api/route.h"
+#include "controller/api/volume_summary.h"
 #include "controller/controller.h"
 #include "deployment/etcd_monitor.h"
 #include "http/http_message.h"
@@ -30,6 +31,8 @@ class ApiHandler {
 
   // The task must not outlive this object or the Controller.
   Task<HttpResponse> HandleRequest(HttpRequest request);
+  // See VolumeSummarizer::FollowChanges.
+  Task<> FollowVolumes(Clock& clock) { return summarizer_.FollowChanges(clock); }
   void SetTokens(ApiTokens tokens) { tokens_ = std::move(tokens); }
   // The earliest expiry comes first.
   void SetCertificates(std::vector<CertificateExpiryRecord> certificates) {
@@ -40,7 +43,7 @@ class ApiHandler {
   Controller& controller_;
   const EtcdHealth& etcd_health_;
   ApiTokens tokens_;
-  VolumeSummaryCache summary_cache_;
+  VolumeSummarizer summarizer_{controller_};
   std::vector<CertificateExpiryRecord> certificates_;
 };
 

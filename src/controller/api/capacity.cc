@@ -60,16 +60,29 @@ uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size)
 
 }  // namespace
 
-void RepairDemands::AddVolume(const VolumeRecord& volume) {
+RepairDemands::Shares RepairDemands::ListShares(const VolumeRecord& volume) {
+  Shares shares;
   for (const RunPlacement& run : volume.runs) {
     for (const DiskId disk : run.disks) {
-      Node& demand = nodes[disk.node];
-      demand.size += run.range.length;
-      demand.max_run_size = std::max(demand.max_run_size, run.range.length);
       for (const DiskId other : run.disks) {
-        if (other != disk) demand.partner_sizes[other.node] += run.range.length;
+        const Share key{.node = disk.node, .partner = other == disk ? 0 : other.node};
+        auto share = std::ranges::find_if(shares, [&](const Share& candidate) {
+          return candidate.node == key.node && candidate.partner == key.partner;
+        });
+        if (share == shares.end()) share = shares.insert(share, key);
+        share->size += run.range.length;
+        share->max_run_size = std::max(share->max_run_size, run.range.length);
       }
     }
+  }
+  return shares;
+}
+
+void RepairDemands::AddShares(const Shares& shares) {
+  for (const Share& share : shares) {
+    Node& demand = nodes[share.node];
+    (share.partner == 0 ? demand.size : demand.partner_sizes[share.partner]) += share.size;
+    demand.max_run_size = std::max(demand.max_run_size, share.max_run_size);
   }
 }
 

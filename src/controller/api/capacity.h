@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -29,10 +31,21 @@ struct RepairDemands {
   struct Node {
     uint64_t size = 0;
     uint64_t max_run_size = 0;
-    std::map<NodeId, uint64_t> partner_sizes;  // The part of `size` that cannot go to each node.
+    // The part of `size` that cannot go to each node.
+    absl::flat_hash_map<NodeId, uint64_t> partner_sizes;
   };
 
-  void AddVolume(const VolumeRecord& volume);
+  // What one volume adds to a Node, or with a `partner`, to its `partner_sizes`.
+  struct Share {
+    NodeId node = 0;
+    NodeId partner = 0;
+    uint64_t size = 0;
+    uint64_t max_run_size = 0;
+  };
+  using Shares = std::vector<Share>;
+
+  static Shares ListShares(const VolumeRecord& volume);
+  void AddShares(const Shares& shares);
 
   std::map<NodeId, Node> nodes;
 };

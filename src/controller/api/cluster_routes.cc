@@ -13,6 +13,7 @@
 #include "controller/api/scrub_status.h"
 #include "controller/api/volume_metrics.h"
 #include "controller/api/volume_scan.h"
+#include "controller/api/volume_summary.h"
 
 namespace spindown {
 namespace {
@@ -152,14 +153,13 @@ Task<Result<HttpResponse>> GetStatus(const ApiCall& call) {
   if (const Result<> refreshed = co_await AwaitReports(call); !refreshed) {
     co_return ForwardError(refreshed);
   }
-  const bool is_cached = *ReadQuerySwitch(call.target, "cached", "false", "true");
-  const auto summary = co_await SummarizeVolumes(call, is_cached);
+  const auto summary = co_await call.summarizer.SummarizeVolumes();
   if (!summary) co_return ForwardError(summary);
-  const std::set<VolumeId> urgent_ids = (*summary)->ListUrgentVolumes(*limit);
+  const std::set<VolumeId> urgent_ids = summary->ListUrgentVolumes(*limit);
   uint64_t other_count = *limit - urgent_ids.size();
   JsonArrayText volumes;
-  const Result<> scanned =
-      co_await ScanVolumes(call, 0, [&](const Leader& leader, const VolumeEntry& volume) {
+  const Result<> scanned = co_await ScanVolumes(
+      call.controller, 0, [&](const Leader& leader, const VolumeEntry& volume) {
         if (!urgent_ids.contains(volume.id())) {
           if (other_count == 0) return volumes.size() < *limit;
           --other_count;
@@ -169,16 +169,16 @@ Task<Result<HttpResponse>> GetStatus(const ApiCall& call) {
       });
   if (!scanned) co_return ForwardError(scanned);
   co_return std::move(volumes).MakeResponse(
-      "volumes", DescribeStatus(*call.controller.leader(), call, **summary));
+      "volumes", DescribeStatus(*call.controller.leader(), call, *summary));
 }
 
 Task<Result<HttpResponse>> GetAlerts(const ApiCall& call) {
-  const auto summary = co_await SummarizeVolumes(call, /*allows_cached=*/true);
+  const auto summary = co_await call.summarizer.SummarizeVolumes();
   if (!summary) co_return ForwardError(summary);
   ApiJson alerts = ApiJson::array();
   for (const Alert& alert :
        ListAlerts(*call.controller.leader(), call.etcd_health, call.certificates,
-                  (*summary)->ListUrgentVolumes(VolumeSummary::kMaxListedCount))) {
+                  summary->ListUrgentVolumes(VolumeSummary::kMaxListedCount))) {
     alerts.push_back({{"name", alert.name},
                       {"severity", alert.is_critical ? "critical" : "warning"},
                       {"summary", alert.summary},

@@ -17,13 +17,13 @@ namespace spindown {
 // Each role includes the previous ones.
 enum class ApiRole : uint8_t { kAnonymous, kReadOnly, kPower, kAdministrator };
 
-struct VolumeSummaryCache;
+class VolumeSummarizer;
 
 // An authorized request that matches a Route.
 struct ApiCall {
   Controller& controller;
   const EtcdHealth& etcd_health;
-  VolumeSummaryCache& summary_cache;
+  VolumeSummarizer& summarizer;
   // The earliest expiry comes first. A copy, because the list changes while a call is suspended.
   std::vector<CertificateExpiryRecord> certificates;
   HttpTarget target;

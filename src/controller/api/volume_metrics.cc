@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/volume_scan.h"
+#include "controller/api/volume_summary.h"
 
 namespace spindown {
 namespace {
@@ -89,17 +90,17 @@ Task<Result<std::string>> FormatVolumeMetrics(const ApiCall& call) {
   const auto limit = ReadQueryParameter<uint64_t>(call.target, "volume_limit",
                                                   VolumeSummary::kMaxListedCount, ParseUnsigned);
   if (!limit) co_return ForwardError(limit);
-  const auto summary = co_await SummarizeVolumes(call, /*allows_cached=*/true);
+  const auto summary = co_await call.summarizer.SummarizeVolumes();
   if (!summary) co_return ForwardError(summary);
   VolumeFamilies families;
   for (size_t index = 0; const std::string_view state : GetEnumNames(VolumeCondition{})) {
     families.AddSample("volumes", "Volumes by state.", fmt::format(R"({{state="{}"}})", state),
-                       (*summary)->condition_counts[index++]);
+                       summary->condition_counts[index++]);
   }
-  const bool is_complete = (*summary)->volume_count <= *limit;
-  const std::set<VolumeId> urgent_ids = (*summary)->ListUrgentVolumes(*limit);
-  const Result<> scanned =
-      co_await ScanVolumes(call, 0, [&](const Leader& leader, const VolumeEntry& volume) {
+  const bool is_complete = summary->volume_count <= *limit;
+  const std::set<VolumeId> urgent_ids = summary->ListUrgentVolumes(*limit);
+  const Result<> scanned = co_await ScanVolumes(
+      call.controller, 0, [&](const Leader& leader, const VolumeEntry& volume) {
         if (is_complete || urgent_ids.contains(volume.id())) {
           AddGauges(families, leader.view(), volume);
         }

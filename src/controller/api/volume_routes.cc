@@ -50,7 +50,7 @@ Result<ApiJson> ViewVolume(const Leader& leader, const ApiCall& call) {
 Result<HttpResponse> RenderNamedVolume(const ApiCall& call, const std::string& name) {
   return RenderView({.controller = call.controller,
                      .etcd_health = call.etcd_health,
-                     .summary_cache = call.summary_cache,
+                     .summarizer = call.summarizer,
                      .parameters = {name}},
                     ViewVolume);
 }

@@ -3,14 +3,9 @@
 // Responses that involve every volume. They are built in slices, so that no request delays a
 // heartbeat. The slices can therefore reflect different instants.
 
-#include <array>
 #include <functional>
-#include <memory>
-#include <optional>
-#include <set>
-#include <vector>
+#include <string>
 
-#include "controller/api/capacity.h"
 #include "controller/api/representations.h"
 #include "controller/api/route.h"
 
@@ -21,7 +16,9 @@ using VolumeVisitor = std::function<bool(const Leader&, const VolumeEntry&)>;
 
 // Visits the volumes with an ID above `after_id` in ascending order. Fails with kNotLeader if the
 // term ends meanwhile. Otherwise the controller is the leader when it completes.
-Task<Result<>> ScanVolumes(const ApiCall& call, uint64_t after_id, VolumeVisitor visit);
+// `start_slice` precedes the visits between two suspensions.
+Task<Result<>> ScanVolumes(Controller& controller, uint64_t after_id, VolumeVisitor visit,
+                           std::function<void(const Leader&)> start_slice = nullptr);
 
 // A JSON array as text, which takes a tenth of the memory of an ApiJson.
 class JsonArrayText {
@@ -43,48 +40,5 @@ using PageAppender = std::function<void(const Leader&, const VolumeEntry&, JsonA
 // the volume that reaches the limit.
 Task<Result<HttpResponse>> ServePage(const ApiCall& call, std::string_view name,
                                      PageAppender append);
-
-struct VolumeSummary {
-  static constexpr size_t kMaxListedCount = 2500;
-
-  void AddVolume(const LeaderView& view, const VolumeEntry& volume);
-  // Call it after the last AddVolume.
-  void SortUrgentVolumes();
-  std::set<VolumeId> ListUrgentVolumes(size_t max_count) const;
-
-  size_t volume_count = 0;
-  std::array<uint32_t, GetEnumNames(VolumeCondition{}).size()> condition_counts{};
-  uint32_t waiting_count = 0;    // Blocked or recovering.
-  uint32_t unhealthy_count = 0;  // Blocked, degraded, or with data in one rack.
-  uint32_t lost_record_count = 0;
-  uint64_t offloaded_bytes = 0;
-  struct {
-    uint32_t degraded_count = 0;
-    uint32_t migrating_count = 0;
-    uint64_t remaining_bytes = 0;
-    uint64_t unplaced_bytes = 0;
-  } repair;
-  struct {
-    uint32_t volume_count = 0;
-    uint64_t home_bytes = 0;
-    uint64_t record_count = 0;
-  } single_rack;
-  RepairDemands repair_demands;
-  // The volumes that are unhealthy, recovering or being repaired, each after its negated urgency.
-  // It has the kMaxListedCount most urgent ones.
-  std::vector<std::pair<int, VolumeId>> urgent_volumes;
-};
-
-// The last summary of a large cluster, which dashboards and scrapers share.
-struct VolumeSummaryCache {
-  std::shared_ptr<const VolumeSummary> summary;
-  uint64_t term = 0;
-  TimePoint expiry_time;
-};
-
-// If `allows_cached`, the summary of a large cluster can be a few seconds old. Fails like
-// ScanVolumes.
-Task<Result<std::shared_ptr<const VolumeSummary>>> SummarizeVolumes(const ApiCall& call,
-                                                                    bool allows_cached);
 
 }  // namespace spindown

@@ -62,5 +62,37 @@ TEST_F(VolumeScanTest, PagesAndSummariesAgreeWithTheCompleteList) {
               HasSubstr("spindown_volume_reads_total{volume=\"v5\"} 3\n"));
 }
 
+TEST_F(VolumeScanTest, SummaryEvaluatesOnlyTheVolumesThatAChangeAffects) {
+  VolumeSummarizer summarizer(GetLeaderProcess().controller);
+  // Requires the result of a summarizer without a cache. Returns the number of evaluated volumes.
+  const auto compare_summary = [&] {
+    world.RunFor(10s);
+    const uint64_t previous_count = summarizer.evaluation_count();
+    const VolumeSummary summary = Await(summarizer.SummarizeVolumes()).value();
+    VolumeSummarizer reference(GetLeaderProcess().controller, SIZE_MAX);
+    const VolumeSummary expected = Await(reference.SummarizeVolumes()).value();
+    EXPECT_EQ(summary.condition_counts, expected.condition_counts);
+    EXPECT_EQ(summary.urgent_volumes, expected.urgent_volumes);
+    EXPECT_EQ(summary.offloaded_bytes, expected.offloaded_bytes);
+    EXPECT_EQ(summary.repair.degraded_count, expected.repair.degraded_count);
+    EXPECT_EQ(summary.repair_demands.nodes.at(2).size, expected.repair_demands.nodes.at(2).size);
+    return summarizer.evaluation_count() - previous_count;
+  };
+  EXPECT_EQ(compare_summary(), kVolumeCount);
+  for (auto& [id, report] : GetServer(1).reports) {
+    report.has_only_activity = true;
+    report.offloaded_bytes = id;
+  }
+  EXPECT_EQ(compare_summary(), 0);
+
+  VolumeReport& report = GetServer(1).reports.at(1100);
+  report.has_only_activity = false;
+  report.blocked_reason = "a log pair";
+  EXPECT_EQ(compare_summary(), 1);
+
+  GetServer(2).CutPower();
+  EXPECT_EQ(compare_summary(), kVolumeCount);
+}
+
 }  // namespace
 }  // namespace spindown

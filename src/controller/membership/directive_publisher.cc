@@ -23,7 +23,7 @@ DiskPlan GetDiskPlan(const NodePlan* plan, uint32_t index) {
 
 }  // namespace
 
-void DirectivePublisher::PublishPlan() {
+void DirectivePublisher::Publish(bool visits_all_nodes) {
   for (const auto& [id, node] : cluster_.nodes()) {
     // The epochs of these volumes name an earlier boot.
     Publication& publication = publications_[id];
@@ -39,7 +39,13 @@ void DirectivePublisher::PublishPlan() {
   const uint32_t spin_up_limit = ComputeSpinUpLimit();
   for (auto& [id, node] : cluster_.nodes()) {
     Publication& publication = publications_[id];
-    PublishView(node, publication);
+    const Inputs inputs(node.record_revision, node.power_state(),
+                        node.lifecycle.power_off_revision(), spin_up_limit);
+    if (std::exchange(publication.inputs, inputs) != inputs || visits_all_nodes) {
+      PublishView(node, publication);
+    } else if (!publication.has_changed_volumes) {
+      continue;
+    }
     if (PublishDirective(node, publication, spin_up_limit) && node.is_running()) {
       node.unacknowledged_version = {store_.term(), sequence_};
       prober_.RequestHeartbeat(node);

@@ -32,14 +32,21 @@ class DirectivePublisher {
 
   // Publishes the current plan, and prompts each node whose directive has changed. It visits only
   // the volumes that have changed.
-  void PublishPlan();
+  void PublishPlan() { Publish(/*visits_all_nodes=*/true); }
+  // Like PublishPlan, between two plans. It also skips the nodes whose records and states are
+  // unchanged.
+  void PublishChanges() { Publish(/*visits_all_nodes=*/false); }
   // Publishes the reported disk states of `node` without waiting for the next plan.
   void PublishDiskStates(const NodeEntry& node);
   // Takes time proportional to the changed views, and to the volumes of a changed directive.
   HeartbeatResponse BuildResponse(const NodeEntry& node, const HeartbeatRequest& request) const;
 
  private:
+  // What can change a view or a directive urgently between two plans.
+  using Inputs = std::tuple<Revision, NodePowerState, Revision, uint32_t>;
+
   struct Publication {
+    std::optional<Inputs> inputs;
     NodeView view;
     uint64_t view_sequence = 0;
     uint64_t node_sequence = 0;  // Of the last change of `view` outside its DiskViews.
@@ -59,6 +66,7 @@ class DirectivePublisher {
                       HeartbeatResponse& response);
   static void AddDirective(const Publication& publication, uint64_t known_sequence,
                            HeartbeatResponse& response);
+  void Publish(bool visits_all_nodes);
   void PublishView(const NodeEntry& node, Publication& publication);
   void PublishVolume(VolumeId id);
   // Returns true if the directive has changed.

@@ -153,13 +153,7 @@ uint32_t CountLogCopies(const ClusterState& cluster, const VolumeEntry& volume) 
 // A manager reports each new stream immediately, unless a link to or from the leader is broken.
 bool MayHaveUnreportedStream(const LeaderView& view, const VolumeEntry& volume) {
   const NodeEntry* const manager = view.cluster.FindNode(volume.epoch.manager);
-  if (manager == nullptr) return false;
-  if (!volume.has_loaded_report() || manager->HasCrashed() || manager->record().is_removed ||
-      view.cluster.is_leader_isolated() || view.cluster.IsReportOverdue(*manager)) {
-    return true;
-  }
-  const Duration silence = view.environment.GetTime() - manager->lifecycle.heartbeat_time();
-  return manager->is_running() && silence > 2 * view.environment.config().node.heartbeat_interval;
+  return manager != nullptr && (!volume.has_loaded_report() || !HasTimelyReports(view, *manager));
 }
 
 // True if a stream that opened on `node` after `report_time` could have no verified member there.
@@ -306,6 +300,15 @@ bool HasConverged(const RunState& actual, const RunPlacement& desired) {
 }
 
 }  // namespace
+
+bool HasTimelyReports(const LeaderView& view, const NodeEntry& node) {
+  if (node.HasCrashed() || node.record().is_removed || view.cluster.is_leader_isolated() ||
+      view.cluster.IsReportOverdue(node)) {
+    return false;
+  }
+  const Duration silence = view.environment.GetTime() - node.lifecycle.heartbeat_time();
+  return !node.is_running() || silence <= 2 * view.environment.config().node.heartbeat_interval;
+}
 
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home) {
   return home.is_readable && !IsLost(cluster, home.disk);

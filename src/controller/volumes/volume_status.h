@@ -32,7 +32,10 @@ struct VolumeStatus {
   std::string blocked_reason;
 };
 
+// VolumeSummarizer must know what the status of a healthy volume depends on.
 VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume);
+// False if a manager on `node` may have opened a stream that the leader does not know.
+bool HasTimelyReports(const LeaderView& view, const NodeEntry& node);
 
 // True if `home` is readable and neither its disk nor its node has failed or been removed.
 bool IsIntact(const ClusterState& cluster, const HomeRecord& home);

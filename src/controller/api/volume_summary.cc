@@ -1,0 +1,164 @@
+#include "controller/api/volume_summary.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "controller/api/volume_scan.h"
+
+namespace spindown {
+namespace {
+
+constexpr Duration kFollowInterval = 3s;
+
+// The records of such a stream count without a VolumeChange::kObservation.
+bool HasStreamInOneRack(const ClusterState& cluster, const VolumeEntry& volume) {
+  return std::ranges::any_of(volume.observation.report.stream_copies, [&](const auto& stream) {
+    return !cluster.domains().SpansTwoDomains(stream.disks, &DiskId::node);
+  });
+}
+
+}  // namespace
+
+int VolumeSummary::AddVolume(const VolumeEntry& volume, const VolumeStatus& status) {
+  const bool is_blocked = !status.blocked_reason.empty();
+  const bool is_recovering = status.condition == VolumeCondition::kRecovering;
+  const bool is_degraded = status.redundancy < volume.record().replica_count;
+  const bool has_single_rack_data =
+      status.single_rack_home_bytes > 0 || status.single_rack_record_count > 0;
+  const bool is_unhealthy = is_blocked || is_degraded || has_single_rack_data;
+  ++volume_count;
+  ++condition_counts[std::to_underlying(status.condition)];
+  if (is_blocked || is_recovering) ++waiting_count;
+  if (is_unhealthy) ++unhealthy_count;
+  if (status.has_lost_records) ++lost_record_count;
+  offloaded_bytes += volume.observation.report.offloaded_bytes;
+  if (is_degraded) ++repair.degraded_count;
+  if (status.is_migrating) ++repair.migrating_count;
+  repair.remaining_bytes += status.repair_bytes;
+  repair.unplaced_bytes += status.unplaced_bytes;
+  if (has_single_rack_data) ++single_rack.volume_count;
+  single_rack.home_bytes += status.single_rack_home_bytes;
+  single_rack.record_count += status.single_rack_record_count;
+
+  // Each condition outweighs all later ones.
+  int urgency = 0;
+  for (const bool condition :
+       {status.has_lost_records, is_blocked, status.redundancy == 0, is_degraded,
+        has_single_rack_data, is_recovering, status.repair_bytes + status.unplaced_bytes > 0}) {
+    urgency = (2 * urgency) + (condition ? 1 : 0);
+  }
+  if (urgency > 0) urgent_volumes.emplace_back(-urgency, volume.id());
+  return urgency;
+}
+
+void VolumeSummary::SortUrgentVolumes() {
+  std::ranges::sort(urgent_volumes);
+  urgent_volumes.resize(std::min(urgent_volumes.size(), kMaxListedCount));
+}
+
+std::set<VolumeId> VolumeSummary::ListUrgentVolumes(size_t max_count) const {
+  std::set<VolumeId> ids;
+  for (const auto& [urgency, id] : urgent_volumes) {
+    if (ids.size() < max_count) ids.insert(id);
+  }
+  return ids;
+}
+
+Task<Result<VolumeSummary>> VolumeSummarizer::SummarizeVolumes() {
+  VolumeSummary summary;
+  const Result<> scanned = co_await ScanVolumes(
+      controller_, 0,
+      [&](const Leader& leader, const VolumeEntry& volume) {
+        AddVolume(leader, volume, summary);
+        return true;
+      },
+      [this](const Leader& leader) { UpdateInputs(leader); });
+  if (!scanned) co_return ForwardError(scanned);
+  summary.SortUrgentVolumes();
+  const ClusterState& cluster = controller_.leader()->cluster();
+  if (healthy_volumes_.size() > cluster.volumes().size()) {
+    absl::erase_if(healthy_volumes_,
+                   [&](const auto& entry) { return cluster.FindVolume(entry.first) == nullptr; });
+  }
+  co_return summary;
+}
+
+Task<> VolumeSummarizer::FollowChanges(Clock& clock) {
+  for (;; co_await clock.SleepFor(kFollowInterval)) {
+    const Leader* const leader = controller_.leader();
+    if (leader != nullptr && leader->cluster().volumes().size() >= min_cached_volume_count_) {
+      std::ignore = co_await SummarizeVolumes();
+    } else {
+      healthy_volumes_.clear();
+    }
+  }
+}
+
+template <typename Value>
+void VolumeSummarizer::SetInput(Input<Value>& input, Value value) {
+  if (input.value != value) input = {value, generation_};
+}
+
+void VolumeSummarizer::UpdateInputs(const Leader& leader) {
+  const ClusterState& cluster = leader.cluster();
+  ++generation_;
+  SetInput(cluster_input_,
+           {leader.store().term(), cluster.domains().has_racks(), cluster.log_reset_time()});
+  for (const auto& [id, node] : cluster.nodes()) {
+    SetInput(node_inputs_[id],
+             {node.record_revision, node.power_state(), node.lifecycle.state_change_time()});
+    has_timely_reports_[id] = HasTimelyReports(leader.view(), node);
+    for (DiskId disk{id, 0}; disk.index < node.record().disk_count; ++disk.index) {
+      const DiskState state = cluster.GetDiskState(disk);
+      SetInput(disk_inputs_[disk], {state == DiskState::kActive ? DiskState::kIdle : state,
+                                    leader.planner().ShouldSpin(disk)});
+    }
+  }
+}
+
+bool VolumeSummarizer::IsCurrent(const VolumeEntry& volume, const HealthyVolume& cached) const {
+  const auto is_unchanged = [&](const auto& input) {
+    return input.generation <= cached.generation;
+  };
+  const NodeId manager = volume.epoch.manager;
+  return cached.change_count == volume.change_count && is_unchanged(cluster_input_) &&
+         has_timely_reports_[manager] && is_unchanged(node_inputs_[manager]) &&
+         std::ranges::all_of(cached.disks, [&](DiskId disk) {
+           return is_unchanged(node_inputs_[disk.node]) && is_unchanged(disk_inputs_[disk]);
+         });
+}
+
+void VolumeSummarizer::AddVolume(const Leader& leader, const VolumeEntry& volume,
+                                 VolumeSummary& summary) {
+  if (const auto cached = healthy_volumes_.find(volume.id());
+      cached != healthy_volumes_.end() && IsCurrent(volume, cached->second)) {
+    summary.AddVolume(volume, {.condition = cached->second.condition,
+                               .redundancy = volume.record().replica_count});
+    summary.repair_demands.AddShares(cached->second.repair_shares);
+    return;
+  }
+  ++evaluation_count_;
+  const ClusterState& cluster = leader.cluster();
+  const VolumeStatus status = GetVolumeStatus(leader.view(), volume);
+  HealthyVolume evaluated{.change_count = volume.change_count,
+                          .generation = generation_,
+                          .condition = status.condition,
+                          .disks = {status.home_disks.begin(), status.home_disks.end()},
+                          .repair_shares = RepairDemands::ListShares(volume.record())};
+  summary.repair_demands.AddShares(evaluated.repair_shares);
+  if (summary.AddVolume(volume, status) > 0 || status.is_migrating ||
+      cluster.volumes().size() < min_cached_volume_count_ || !volume.has_loaded_report() ||
+      !has_timely_reports_[volume.epoch.manager] || HasStreamInOneRack(cluster, volume)) {
+    healthy_volumes_.erase(volume.id());
+    return;
+  }
+  for (const StreamCopies& stream : volume.observation.report.stream_copies) {
+    for (const DiskId disk : stream.disks) {
+      if (!absl::c_linear_search(evaluated.disks, disk)) evaluated.disks.push_back(disk);
+    }
+  }
+  healthy_volumes_[volume.id()] = std::move(evaluated);
+}
+
+}  // namespace spindown
