@@ -39,7 +39,9 @@ Task<> HeartbeatSender::SendHeartbeats() {
     }
     const bool is_late = HasError(outcome, ErrorCode::kTimeout);
     if (outcome) {
-      if (std::exchange(has_report_timed_out, false) && !has_report) RequestReport();
+      if (std::exchange(has_report_timed_out, false) && !has_report) {
+        RequestReport(ReportScope::kActivity);
+      }
     } else if (has_report && is_late) {
       // An overloaded leader may still process it, so it is repeated only after a timely response.
       has_report_timed_out = true;
@@ -51,7 +53,7 @@ Task<> HeartbeatSender::SendHeartbeats() {
       leader_lookup.Spawn(FindLeader());
     }
 
-    if ((outcome && (is_report_requested_ || view_cursor_)) ||
+    if ((outcome && (requested_scope_ || view_cursor_)) ||
         co_await clock.WaitUntil(heartbeat_due_, start_time + options_.interval)) {
       co_await clock.SleepUntil(start_time + kMinHeartbeatSpacing);
     }
@@ -114,11 +116,12 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
   request.unlisted_revision = options_.get_unlisted_revision();
   const TimePoint now = options_.runtime.model_clock.GetTime();
   const bool is_periodic = now >= next_report_time_;
-  if (std::exchange(is_report_requested_, false) || is_periodic) {
+  const std::optional<ReportScope> scope = std::exchange(requested_scope_, std::nullopt);
+  if (scope || is_periodic) {
     if (is_periodic) next_report_time_ = now + kReportInterval;
     request.report_time = leader_time_;
     request.report = options_.build_report();
-    report_filter_.FilterReport(*request.report, is_periodic);
+    report_filter_.FilterReport(*request.report, is_periodic ? ReportScope::kPeriodic : *scope);
   }
   return request;
 }
@@ -138,6 +141,12 @@ void HeartbeatSender::HandleResponse(HeartbeatResponse& response) {
   options_.apply_response(response);
 }
 
+void HeartbeatSender::HandleRequest(const RequestHeartbeatRequest& request) {
+  UpdateLeader(request.term, request.leader_address);
+  RecordLeaderTime(request.send_time);
+  RequestReport(request.needs_activity ? ReportScope::kActivity : ReportScope::kEvents);
+}
+
 Task<> HeartbeatSender::FindLeader() {
   const auto stored = co_await GetRecord<LeaderRecord>(options_.metadata, std::string());
   if (stored) UpdateLeader(stored->record.term, stored->record.address);
@@ -145,7 +154,8 @@ Task<> HeartbeatSender::FindLeader() {
 
 void HeartbeatSender::UpdateLeader(uint64_t term, const std::string& address) {
   if (term < leader_term_) return;
-  leader_term_ = term;
+  // A new leader would ignore a report that omits volumes.
+  if (std::exchange(leader_term_, term) != term) report_filter_.SetAcknowledgedSequence(0);
   const PeerId leader = options_.runtime.network.ResolvePeer(address);
   if (std::exchange(leader_, leader) != leader) RequestReport();
 }

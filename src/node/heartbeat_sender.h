@@ -38,10 +38,11 @@ class HeartbeatSender {
   // Never completes.
   Task<> SendHeartbeats();
   // Sends a heartbeat with a report soon. Never calls back inline.
-  void RequestReport() {
-    is_report_requested_ = true;
+  void RequestReport(ReportScope scope = ReportScope::kEvents) {
+    requested_scope_ = std::max(requested_scope_.value_or(scope), scope);
     heartbeat_due_.NotifyAll();
   }
+  void HandleRequest(const RequestHeartbeatRequest& request);
   void RecordLeaderTime(LeaderTime time) { leader_time_ = std::max(leader_time_, time); }
   // Sends later heartbeats to `address`, unless the leader of a higher term is known.
   void UpdateLeader(uint64_t term, const std::string& address);
@@ -67,7 +68,7 @@ class HeartbeatSender {
   ReportFilter report_filter_;
   HeartbeatDelaySampler delay_sampler_{options_.runtime.clock, options_.get_cpu_time};
   ControlDeltaDecoder deltas_;
-  bool is_report_requested_ = false;
+  std::optional<ReportScope> requested_scope_;
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;
 };

@@ -12,6 +12,8 @@ namespace {
 // Each volume is also in one of this many periodic reports. The leader then repeats what the last
 // report could not complete, such as a read of the VolumeState.
 constexpr uint64_t kRefreshPeriodCount = 12;
+// Up to this many volumes, new activity accompanies any report.
+constexpr size_t kMaxEventActivityCount = 16;
 
 // Moves what changes with each request from `report` to the result. Neither has the ages.
 VolumeReport ExtractActivity(VolumeReport& report) {
@@ -50,7 +52,20 @@ bool ReportFilter::UpdatePart(size_t hash, bool is_due, ReportedPart& part) cons
   return part.change_sequence > acknowledged_sequence_;
 }
 
-void ReportFilter::FilterReport(NodeReport& report, bool is_periodic) {
+// Otherwise each event on a busy node would cost the leader the reports of all its volumes.
+void ReportFilter::DeferActivity(NodeReport& report) {
+  const size_t count = std::ranges::count_if(report.volumes, &VolumeReport::has_only_activity);
+  if (count <= kMaxEventActivityCount) return;
+  std::erase_if(report.volumes, [&](const VolumeReport& volume) {
+    if (!volume.has_only_activity) return false;
+    volumes_.at(volume.volume).activity = {};
+    report.unchanged_volumes.push_back(volume.volume);
+    return true;
+  });
+}
+
+void ReportFilter::FilterReport(NodeReport& report, ReportScope scope) {
+  const bool is_periodic = scope == ReportScope::kPeriodic;
   report.sequence = ++sequence_;
   report.base_sequence = acknowledged_sequence_;
   if (is_periodic) ++periodic_report_count_;
@@ -71,6 +86,7 @@ void ReportFilter::FilterReport(NodeReport& report, bool is_periodic) {
       report.unchanged_volumes.push_back(volume.volume);
     }
   }
+  if (scope == ReportScope::kEvents) DeferActivity(report);
 }
 
 }  // namespace spindown

@@ -7,6 +7,13 @@
 
 namespace spindown {
 
+// In ascending order of what a report includes.
+enum class ReportScope : uint8_t {
+  kEvents,    // It leaves the activity of many volumes to a later report.
+  kActivity,  // Every change, except the growth of a HomeDiskReport::pending_age.
+  kPeriodic,  // Every change, and some unchanged volumes.
+};
+
 // Numbers the reports of one node, and omits the volumes that the leader knows already.
 //
 // A report includes each volume that has changed since the last report that the leader has
@@ -15,9 +22,8 @@ namespace spindown {
 // VolumeReport::has_only_activity.
 class ReportFilter {
  public:
-  // Sets the sequence numbers of `report`, and moves volumes to `unchanged_volumes`. Only a
-  // periodic report takes the growth of a HomeDiskReport::pending_age for a change.
-  void FilterReport(NodeReport& report, bool is_periodic);
+  // Sets the sequence numbers of `report`, and moves volumes to `unchanged_volumes`.
+  void FilterReport(NodeReport& report, ReportScope scope);
   // Receives HeartbeatResponse::report_sequence. With 0, the next report is complete.
   void SetAcknowledgedSequence(uint64_t sequence) { acknowledged_sequence_ = sequence; }
 
@@ -31,6 +37,7 @@ class ReportFilter {
     ReportedPart rest;
   };
 
+  void DeferActivity(NodeReport& report);
   // Returns true if the leader may lack the part.
   bool UpdatePart(size_t hash, bool is_due, ReportedPart& part) const;
 

@@ -16,7 +16,7 @@ class ReportFilterTest : public testing::Test {
     ++volume_.counters.write_count;
     ++volume_.home_disks.front().pending_bytes;
     NodeReport report{.volumes = {volume_}};
-    filter_.FilterReport(report, /*is_periodic=*/false);
+    filter_.FilterReport(report, ReportScope::kEvents);
     if (is_acknowledged) filter_.SetAcknowledgedSequence(report.sequence);
     return report.volumes.at(0);
   }
@@ -40,6 +40,24 @@ TEST_F(ReportFilterTest, ChangedHomesAreSentUntilTheLeaderAcknowledgesThem) {
     EXPECT_THAT(report.homes, SizeIs(1));
   }
   EXPECT_TRUE(SendReport(/*is_acknowledged=*/true).has_only_activity);
+}
+
+TEST_F(ReportFilterTest, EventOfOneVolumeLeavesTheActivityOfManyOthersToTheNextCompleteReport) {
+  std::vector<VolumeReport> volumes;
+  for (VolumeId id = 1; id <= 50; ++id) volumes.push_back({.volume = id, .epoch = 1});
+  const auto send_report = [&](ReportScope scope) {
+    NodeReport report{.volumes = volumes};
+    filter_.FilterReport(report, scope);
+    filter_.SetAcknowledgedSequence(report.sequence);
+    EXPECT_EQ(report.volumes.size() + report.unchanged_volumes.size(), volumes.size());
+    return report.volumes;
+  };
+  EXPECT_THAT(send_report(ReportScope::kEvents), SizeIs(50));
+  for (VolumeReport& volume : volumes) ++volume.counters.read_count;
+  volumes.back().needed_nodes = {3};
+  EXPECT_THAT(send_report(ReportScope::kEvents), SizeIs(1));
+  EXPECT_THAT(send_report(ReportScope::kActivity), SizeIs(49));
+  EXPECT_THAT(send_report(ReportScope::kActivity), IsEmpty());
 }
 
 TEST_F(ReportFilterTest, NewLeaderGetsTheHomes) {

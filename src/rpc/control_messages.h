@@ -275,7 +275,8 @@ struct NodeReport {
   uint64_t sequence = 0;       // Increases within a boot.
   // The leader ignores the report unless it has applied this one or a later one. 0 requires none.
   uint64_t base_sequence = 0;
-  // Omitted from `volumes`, because their reports have been the same since `base_sequence`.
+  // Omitted from `volumes`, because their reports have been the same since `base_sequence`. In a
+  // report that is not periodic, their activity can have changed; see `has_only_activity`.
   std::vector<VolumeId> unchanged_volumes;
 };
 
@@ -310,6 +311,7 @@ struct RequestHeartbeatRequest {
   uint64_t term = 0;
   std::string leader_address;
   LeaderTime send_time;
+  bool needs_activity = false;  // The report must have the current counters of every volume.
 };
 
 struct ProbeLeaderResponse {

@@ -57,9 +57,8 @@ class FlowServices {
     RegisterHandler<ReplicateJournalRequest>(acknowledge);
     RegisterHandler<BeginCutRequest>(acknowledge);
     RegisterHandler<RequestHeartbeatRequest>([this](const RequestHeartbeatRequest& request) {
-      heartbeats_.UpdateLeader(request.term, request.leader_address);
-      heartbeats_.RecordLeaderTime(request.send_time);
-      heartbeats_.RequestReport();
+      heartbeats_.HandleRequest(request);
+      RequestReport();
       return EmptyResponse{};
     });
     RegisterHandler<GetLeaderTermRequest>([this](const auto& /*request*/) {
@@ -74,10 +73,13 @@ class FlowServices {
     });
   }
 
+  // BuildReport takes the report of a volume only once, so none may be deferred.
+  void RequestReport() { heartbeats_.RequestReport(ReportScope::kActivity); }
+
   Task<> ReportAfterEach(WaitQueue& event) {
     while (true) {
       co_await event.Wait();
-      heartbeats_.RequestReport();
+      RequestReport();
     }
   }
 
@@ -109,7 +111,7 @@ class FlowServices {
     for (const VolumeDirective& volume : directive.volumes) {
       volumes_.emplace_back(volume.volume, volume.epoch);
       if (cluster_.GetVolume(volume.volume).ApplyDirective(node_, volume)) {
-        heartbeats_.RequestReport();
+        RequestReport();
       }
     }
     std::ranges::sort(volumes_);
