@@ -8,13 +8,15 @@
 namespace spindown::fault_simulation {
 namespace {
 
-auto EncodeObservation(const VolumeObservation& volume) {
+auto EncodeObservation(const VolumeObservation& volume, bool includes_runs) {
   const VolumeCommand command = volume.command.value_or(VolumeCommand());
   VolumeReport report = volume.report;
   report.homes.clear();
-  return std::tuple(EncodeProtobuf(volume.record), EncodeProtobuf(volume.state),
-                    EncodeProtobuf(report), volume.manager, volume.manager_hold_end,
-                    volume.command.has_value(), command.should_sleep, command.time);
+  VolumeState state = volume.state;
+  if (!includes_runs) state.runs.clear();
+  return std::tuple(EncodeProtobuf(volume.record), EncodeProtobuf(state), EncodeProtobuf(report),
+                    volume.manager, volume.manager_hold_end, volume.command.has_value(),
+                    command.should_sleep, command.time);
 }
 
 // Returns what differs first, or an empty string.
@@ -37,14 +39,13 @@ class CheckedPolicy final : public PowerPolicy {
             config, {.max_full_plan_volume_count = 0, .uses_summaries = false})) {}
 
   const PowerPlan& UpdatePlan(const ClusterObservation& cluster) override {
-    CheckObservation(cluster);
-    return CheckPlan(policy_->UpdatePlan(cluster), reference_->UpdatePlan(cluster));
+    return CheckPlan(policy_->UpdatePlan(cluster),
+                     reference_->UpdatePlan(CheckAndComplete(cluster)));
   }
   const PowerPlan& UpdatePlanIncrementally(const ClusterObservation& cluster,
                                            std::span<const VolumeId> changed_ids) override {
-    CheckObservation(cluster);
     return CheckPlan(policy_->UpdatePlanIncrementally(cluster, changed_ids),
-                     reference_->UpdatePlanIncrementally(cluster, changed_ids));
+                     reference_->UpdatePlanIncrementally(CheckAndComplete(cluster), changed_ids));
   }
   PowerPlan PreviewCap(const ClusterObservation& cluster, const PowerCap& cap) const override {
     return policy_->PreviewCap(cluster, cap);
@@ -52,11 +53,13 @@ class CheckedPolicy final : public PowerPolicy {
   std::vector<HomeMove> PlanMoves(const ClusterObservation& cluster,
                                   const std::vector<DiskId>& lost_disks) override {
     std::vector<HomeMove> moves = policy_->PlanMoves(cluster, lost_disks);
+    // A drain's trial passes a modified cluster to a policy that has never planned.
+    const std::vector<HomeMove> expected = reference_->PlanMoves(
+        complete_.nodes.empty() ? cluster : CheckAndComplete(cluster), lost_disks);
     const auto tie_fields = [](const HomeMove& move) {
       return std::tie(move.volume, move.run_index, move.source, move.target);
     };
-    if (!std::ranges::equal(moves, reference_->PlanMoves(cluster, lost_disks), {}, tie_fields,
-                            tie_fields)) {
+    if (!std::ranges::equal(moves, expected, {}, tie_fields, tie_fields)) {
       options_.report_violation("plan: its moves differ from those of the full one");
     }
     return moves;
@@ -87,23 +90,34 @@ class CheckedPolicy final : public PowerPolicy {
     return plan;
   }
 
-  void CheckObservation(const ClusterObservation& copy) const {
+  // Returns `copy` with all homes of the leader's state. It is valid until the next call.
+  const ClusterObservation& CheckAndComplete(const ClusterObservation& copy) {
+    complete_ = copy;
     // The caller is one of the leaders that have taken a copy at this instant.
     std::vector<const Leader*> leaders = options_.list_leaders();
     std::erase_if(leaders,
                   [&](const Leader* leader) { return leader->observation().time != copy.time; });
-    const auto encode = [](const auto& entry) { return EncodeObservation(entry.second); };
-    const auto is_copied = [&](const Leader* leader) {
-      return std::ranges::equal(copy.volumes, leader->observation().volumes, {}, encode, encode);
+    const auto is_equal = [](const auto& copied, const auto& original) {
+      const bool has_runs = !copied.second.state.runs.empty();
+      return EncodeObservation(copied.second, has_runs) ==
+             EncodeObservation(original.second, has_runs);
     };
-    if (!leaders.empty() && std::ranges::none_of(leaders, is_copied)) {
+    const auto is_copied = [&](const Leader* leader) {
+      return std::ranges::equal(copy.volumes, leader->observation().volumes, is_equal);
+    };
+    if (leaders.empty()) return complete_;
+    std::erase_if(leaders, std::not_fn(is_copied));
+    if (leaders.empty()) {
       options_.report_violation("plan: the policy's copy of the volumes lacks a change");
     }
+    if (leaders.size() == 1) complete_.volumes = leaders.front()->observation().volumes;
+    return complete_;
   }
 
   PlanCheckerOptions options_;
   std::unique_ptr<PowerPolicy> policy_;
   std::unique_ptr<PowerPolicy> reference_;
+  ClusterObservation complete_;
 };
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "node/report_filter.h"
 
 #include <algorithm>
-#include <functional>
-#include <string>
+#include <bit>
+#include <utility>
 
 #include "base/protobuf.h"
 
@@ -36,8 +36,28 @@ VolumeReport ExtractActivity(VolumeReport& report) {
   return activity;
 }
 
-size_t HashReport(const VolumeReport& report) {
-  return std::hash<std::string>()(EncodeProtobuf(report));
+// Each step is a bijection of `hash`, so a change of one number always changes the result.
+template <typename T>
+void AddToHash(const T& value, uint64_t& hash) {
+  if constexpr (protobuf::Varint<T>) {
+    hash = std::rotl((hash ^ protobuf::ToVarint(value)) * 0x9e3779b97f4a7c15, 29);
+  } else if constexpr (std::same_as<T, double>) {
+    AddToHash(std::bit_cast<uint64_t>(value), hash);
+  } else if constexpr (protobuf::Optional<T>) {
+    AddToHash(value.has_value(), hash);
+    if (value) AddToHash(*value, hash);
+  } else if constexpr (std::ranges::range<T>) {
+    AddToHash(value.size(), hash);
+    for (const auto& element : value) AddToHash(element, hash);
+  } else if constexpr (!kIsReserved<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { AddToHash(field, hash); });
+  }
+}
+
+uint64_t HashReport(const VolumeReport& report) {
+  uint64_t hash = 1;
+  AddToHash(report, hash);
+  return hash;
 }
 
 bool HasPendingAge(const VolumeReport& report) {

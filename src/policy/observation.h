@@ -45,7 +45,9 @@ struct VolumeCommand {
 
 struct VolumeObservation {
   VolumeRecord record;  // A policy must not depend on `record.name`.
-  VolumeState state;    // Its streams and homes are current; its watermarks and indexes are not.
+  // Its streams and homes are current; its watermarks and indexes are not. A policy's copy has no
+  // runs if all their homes are placed, complete and verified.
+  VolumeState state;
   uint64_t change_count = 0;  // Incremented when `record` or `state` changes.
   NodeId manager = 0;
   // The latest report. The controller keeps its counters cumulative across epochs. A policy must
@@ -54,6 +56,8 @@ struct VolumeObservation {
   std::optional<VolumeCommand> command;
   // Model time. This policy has not chosen `manager`, but keeps it until then if its node stays on.
   TimePoint manager_hold_end = TimePoint::min();
+  // Can be incremented instead of `change_count` if neither `record` nor a home changes.
+  uint64_t stream_change_count = 0;
 };
 
 struct ClusterObservation {

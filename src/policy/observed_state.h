@@ -101,6 +101,7 @@ struct ObservedVolume {
   VolumeId id = 0;
   const VolumeObservation* observation = nullptr;  // Valid during one call of the policy.
   std::optional<uint64_t> change_count;            // At which `layout` was built.
+  uint64_t stream_change_count = 0;                // At which the streams were summarized.
   VolumeLayout layout;
 
   // A summary of the record and the state.

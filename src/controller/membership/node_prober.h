@@ -15,7 +15,8 @@ class NodeProber {
   // Asks `node` for a heartbeat with a report. The result also shows whether its process is alive.
   PendingCall<EmptyResponse> RequestHeartbeat(const NodeEntry& node, bool needs_activity = false) {
     constexpr Duration kTimeout = 1s;
-    const RequestHeartbeatRequest request{term_, network_.GetLocalAddress(), GetLeaderTime(), needs_activity};
+    const RequestHeartbeatRequest request{term_, network_.GetLocalAddress(), GetLeaderTime(),
+                                          needs_activity};
     return CallPeer(network_, node.peer, request, kTimeout);
   }
   LeaderTime GetLeaderTime() const { return {term_, clock_.GetTime().time_since_epoch()}; }

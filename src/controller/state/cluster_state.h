@@ -223,6 +223,7 @@ class ClusterState {
   void ApplyVolumeState(Stored<VolumeState> stored);
   // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
   void CountOccupancy(const VolumeEntry& volume, int sign);
+  void CountStreams(const VolumeEntry& volume, int sign);
   DiskOccupancy* FindOccupancy(DiskId disk);
 
   const LeaderEnvironment& environment_;

@@ -1,6 +1,7 @@
 #include "controller/state/policy_worker.h"
 
 #include "controller/state/time_slicer.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
@@ -20,6 +21,41 @@ void CopyClusterFields(ClusterObservation& source, ClusterObservation& target) {
   swap_maps();
 }
 
+// What HasOnlyPlacedHomes reads of a node.
+std::pair<BootId, uint32_t> GetHomeConditions(const NodeRecord& node) {
+  uint32_t destroyed_count = 0;
+  for (uint32_t index = 0; index < node.disk_count; ++index) {
+    if (IsDestroyed(node, index)) ++destroyed_count;
+  }
+  return {node.unplanned_boot_id, destroyed_count};
+}
+
+// True if the homes are those of the placement, and all are complete and verified. A policy assumes
+// just that of the runs that a VolumeState lacks.
+bool HasOnlyPlacedHomes(const ClusterState& cluster, const VolumeObservation& volume) {
+  const auto is_placed = [&](const RunState& run, const RunPlacement& placement) {
+    return run.homes.size() == placement.disks.size() &&
+           std::ranges::all_of(placement.disks, [&](DiskId disk) {
+             const auto home = std::ranges::find(run.homes, disk, &HomeRecord::disk);
+             if (home == run.homes.end()) return false;
+             const NodeRecord& node = cluster.GetNode(disk.node).record();
+             return home->is_readable && !home->is_damaged && !home->is_leaving &&
+                    !home->IsPartial() && !IsDestroyed(node, disk.index) &&
+                    (home->verified_boot_id >= node.unplanned_boot_id ||
+                     home->watermark == Version());
+           });
+  };
+  return std::ranges::equal(volume.state.runs, volume.record.runs, is_placed);
+}
+
+// The homes take a quarter of the leader's memory, and few volumes need a second copy of them.
+void CopyState(const ClusterState& cluster, VolumeObservation& source, VolumeState& target) {
+  std::vector<RunState> omitted_runs;
+  if (HasOnlyPlacedHomes(cluster, source)) omitted_runs.swap(source.state.runs);
+  target = VolumeState(source.state);
+  if (!omitted_runs.empty()) omitted_runs.swap(source.state.runs);
+}
+
 }  // namespace
 
 Task<> RunJobInline(std::function<void()> job) {
@@ -33,6 +69,10 @@ Task<> RunJobWithDelay(Clock& clock, Duration duration, std::function<void()> jo
 }
 
 Task<> PolicyWorker::UpdateObservation() {
+  // A node that is new to the copy can change during the slices too.
+  for (const auto& [id, node] : cluster_.nodes()) {
+    context_->observation.nodes.try_emplace(id, node.observation);
+  }
   TimeSlicer slicer(clock_);
   for (const VolumeId id : std::exchange(changes_, {})) {
     CopyVolume(id);
@@ -43,8 +83,19 @@ Task<> PolicyWorker::UpdateObservation() {
   ClusterObservation& current = cluster_.observation();
   current.time = model_clock_.GetTime();
   current.wall_time = model_clock_.GetWallTime();
-  for (const auto& [id, node] : current.nodes) context_->observation.nodes[id] = node;
+  for (const auto& [id, node] : cluster_.nodes()) CopyNode(node);
   CopyClusterFields(current, context_->observation);
+}
+
+void PolicyWorker::CopyNode(const NodeEntry& node) {
+  NodeObservation& target = context_->observation.nodes[node.id()];
+  if (GetHomeConditions(target.record) != GetHomeConditions(node.record())) {
+    for (const VolumeId id : node.home_volumes) {
+      CopyState(cluster_, cluster_.FindVolume(id)->observation,
+                context_->observation.volumes.at(id).state);
+    }
+  }
+  target = node.observation;
 }
 
 void PolicyWorker::CopyVolume(VolumeId id) {
@@ -52,14 +103,21 @@ void PolicyWorker::CopyVolume(VolumeId id) {
   VolumeEntry* const volume = cluster_.FindVolume(id);
   if (volume == nullptr) {
     context_->observation.volumes.erase(id);
+    copied_revisions_.erase(id);
     return;
   }
-  auto& [record, state, change_count, manager, report, command, manager_hold_end] =
-      volume->observation;
+  auto& [record, state, change_count, manager, report, command, manager_hold_end,
+         stream_change_count] = volume->observation;
   VolumeObservation& target = context_->observation.volumes[id];
-  if (std::exchange(target.change_count, change_count) != change_count) {
-    target.record = record;
-    target.state = state;
+  CopiedRevisions& copied = copied_revisions_[id];
+  if (std::exchange(copied.change_count, change_count) != change_count) {
+    const bool has_new_record =
+        std::exchange(copied.record, volume->record_revision) != volume->record_revision;
+    const bool had_runs = !target.state.runs.empty();
+    if (has_new_record) target.record = record;
+    CopyState(cluster_, volume->observation, target.state);
+    const bool has_same_layout = !has_new_record && !had_runs && target.state.runs.empty();
+    ++(has_same_layout ? target.stream_change_count : target.change_count);
   }
   target.manager = manager;
   std::vector<HomeReport> homes = std::exchange(report.homes, {});

@@ -53,7 +53,14 @@ class PolicyWorker {
     co_await run_job_(std::move(call));
     promise.SetValue(std::move(**result));
   }
+  // Of the VolumeEntry from which a volume was last copied.
+  struct CopiedRevisions {
+    Revision record = 0;
+    uint64_t change_count = 0;
+  };
+
   Task<> UpdateObservation();
+  void CopyNode(const NodeEntry& node);
   void CopyVolume(VolumeId id);
 
   Clock& clock_;
@@ -62,6 +69,7 @@ class PolicyWorker {
   JobRunner run_job_;
   VolumeIdSet& changes_ = cluster_.SubscribeToVolumes(VolumeChange::kActivity);
   std::shared_ptr<Context> context_ = std::make_shared<Context>();
+  absl::flat_hash_map<VolumeId, CopiedRevisions> copied_revisions_;  // Never iterated.
   Semaphore mutex_{1};
   TaskScope tasks_;
 };

@@ -223,8 +223,11 @@ void UpdateMembers(const ClusterModel& model, double margin, std::vector<DiskId>
     std::vector<DiskId> others = members;
     std::erase(others, worst);
     const double min_cost = model.disk_costs.has_log_devices ? kLogDeviceCost : 0;
+    // Only a full log or a disk that must be left cannot wait for a full plan.
+    const double threshold =
+        model.is_full_plan ? min_cost + margin : kParameters.logs.full_log_cost / 2;
     const std::optional<DiskId> best =
-        get_cost(worst) > min_cost + margin ? FindBestDisk(model, others, selection) : std::nullopt;
+        get_cost(worst) > threshold ? FindBestDisk(model, others, selection) : std::nullopt;
     const bool is_surplus = ContainsPair(model, others) && !model.CanHostLog(model.GetDisk(worst));
     // The only pair stays until further members have spun up.
     const bool awaits_spare = !ContainsPair(model, others) && ContainsPair(model, members) &&

@@ -83,6 +83,8 @@ VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const VolumeState& st
     merged->share +=
         static_cast<double>(runs[index].range.length) / static_cast<double>(record.GetPlacedSize());
   }
+  layout.groups.shrink_to_fit();
+  layout.footprints.shrink_to_fit();
   return layout;
 }
 
