@@ -226,7 +226,7 @@ class MetadataLoadBenchmark:
         )
         time.sleep(max(0, due_time + 1 - time.time()))
         wait_until(
-            lambda: self.cluster.run_json("schedule", "list")["delay_seconds"] == 0,
+            lambda: not self.cluster.run_json("schedule", "list")["delay_seconds"],
             "every snapshot has started",
             timeout_seconds=self.arguments.volumes,
             poll_interval_seconds=1,

@@ -44,8 +44,9 @@ Task<> GarbageCollector::CollectGarbage(CollectedStorage storage, Duration inter
     if (std::exchange(should_check_all_, false) || model_clock.GetTime() >= next_check_time) {
       AddStoredVolumes(storage, pending_volumes_);
       pending_volumes_.merge(unlisted_.ListVolumes());
-      next_check_time = model_clock.GetTime() + (interval / 2) +
-                        Duration(runtime_.random.DrawBelow(interval.count()));
+      const Duration mean_delay = GetCollectionInterval(interval, pending_volumes_.size());
+      next_check_time = model_clock.GetTime() + (mean_delay / 2) +
+                        Duration(runtime_.random.DrawBelow(mean_delay.count()));
     }
     std::set<VolumeId> volumes;
     while (!pending_volumes_.empty() && volumes.size() < kMaxRoundVolumeCount) {

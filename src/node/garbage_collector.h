@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <set>
@@ -20,6 +21,15 @@ struct CollectedStorage {
   EpochFence& home_fence;
 };
 
+// Returns the mean time between the checks of all `volume_count` volumes of a node. It grows with
+// that count, so that the nodes with the logs of thousands of idle volumes read few records.
+inline Duration GetCollectionInterval(Duration configured_interval, size_t volume_count) {
+  constexpr size_t kVolumeCountPerInterval = 128;
+  constexpr int64_t kMaxIntervalCount = 6;
+  return configured_interval *
+         std::clamp<int64_t>(volume_count / kVolumeCountPerInterval, 1, kMaxIntervalCount);
+}
+
 // Frees the log records and homes of one node whose deletion or truncation the metadata store has
 // recorded, and publishes those that it does not know. It frees nothing while the store is
 // unavailable. It wakes no disk, except once after a restore.
@@ -29,7 +39,7 @@ class GarbageCollector {
   GarbageCollector(Runtime& runtime, MetadataStore& metadata, NodeId node)
       : runtime_(runtime), metadata_(metadata), unlisted_(metadata, node) {}
 
-  // Serves the requests below, and checks every volume each `interval` of model time on average.
+  // Serves the requests below, and checks every volume each GetCollectionInterval of model time.
   // Never completes. Requires that the leader has confirmed the history of the metadata store.
   Task<> CollectGarbage(CollectedStorage storage, Duration interval);
 
