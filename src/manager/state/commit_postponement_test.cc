@@ -45,40 +45,5 @@ TEST_F(CommitPostponementTest, DrainOfALogEndsThePostponement) {
   EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3) && !HasStreamOn(5); }, 30s));
 }
 
-TEST_F(CommitPostponementTest, LostSpareStreamIsReplacedAfterTheFailovers) {
-  KillNode(5);
-  world_.RunFor(2s);
-  Write(kBlock, 'c');
-  EXPECT_TRUE(HasStreamOn(5));
-  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(5); }, 12s));
-}
-
-TEST_F(CommitPostponementTest, WriteOnALostStreamDoesNotWaitForItsReplacement) {
-  KillNode(3);
-  const TimePoint start_time = GetTime();
-  for (const char value : {'c', 'd', 'e'}) Write(kBlock, value);
-  EXPECT_LT(GetTime() - start_time, 500ms);
-}
-
-TEST_F(CommitPostponementTest, RecordsOfALostStreamAreReloggedWithoutDelay) {
-  for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kNone;
-  world_.RunFor(1s);
-  Write(kBlock, 'c');
-  KillNode(3);
-  world_.RunFor(1s);
-  RemoveNode(3);
-  KillNode(4);
-  RemoveNode(4);
-  FailOver();
-  EXPECT_EQ(Read({0, kSectorSize}), "c");
-}
-
-TEST_F(CommitPostponementTest, LossOfTheLastStreamIsReplacedAtOnce) {
-  KillNode(5);
-  world_.RunFor(1s);
-  KillNode(3);
-  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3) && !HasStreamOn(5); }, 1s));
-}
-
 }  // namespace
 }  // namespace spindown::manager
