@@ -18,7 +18,11 @@ Only the chosen option was built. The behaviour of etcd's own checks is from its
 | Clients ask two members | Covers an external etcd too, but doubles the reads, adds one to each commit, and repairs nothing. |
 | Run without clients, commit a marker, compare all keys | Chosen. No cost while serving. The marker makes a diverged revision visible. |
 
-Ranges are compared instead of `HashKV`, because a hash also depends on the compacted revision.
+A hash also depends on the compacted revision and on superseded values, so only ranges can show damage. But comparing them took 25 to 45 s for each peer with
+30,000 volumes, and 156 s of a cold start. Equal hashes at the marker's revision now confirm a database, and etcd serves after about 15 s. Hashing pages
+ourselves was rejected: a serving member is plain etcd, so its pages would still pass the JSON gateway, which is the cost. That gateway has no
+route to `HashKV` in etcd 3.4, but the peer listener has `/members/hashkv`. A damaged large database still needs the slow comparison, which a compaction can
+make start again.
 
 Three members served 1.2 to 1.9 s after a cold start before, and 1.7 to 2.7 s now (six runs each, one key, a busy host).
 One run first took 7.3 s; a shorter timeout for a leadership transfer to a restarting member was followed by no such run.

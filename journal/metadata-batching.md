@@ -35,7 +35,7 @@ These are estimates for 30,000 volumes on 600 nodes.
 
 ## Results
 
-`benchmarks.metadata_load` on four cores of a host with a load average of 100 to 210; [Scale](../docs/scale.md#load-on-etcd) has the summary. One run in
+`benchmarks.metadata_load` on four cores of a host with a load average of 100 to 210; [nodes at scale](nodes-at-scale.md) has later figures. One run in
 each column, alternating with three of `b278678`. Each cell has the seconds, the etcd requests and etcd's CPU seconds.
 
 | 2,400 volumes | `b278678`, second run | Batching and failure detection | Also shared commit times and cached `NodeRecord`s | Also changed reports only, and the leader's new planner |
@@ -52,5 +52,4 @@ bytes, so only unit tests show the effects of the revocation keys, of unused vol
 ## What remains
 
 - With few volumes on each node, batches are small. The figures for 600 nodes are unmeasured.
-- Each gateway reads the epoch pages of its volumes every 2 s, in one request of up to 118 keys. One revision key would avoid that.
 - The leader's `Write` reads before it commits, and `LoadVolume` reads three keys in turn.
