@@ -355,9 +355,6 @@ struct PolicyParameters {
     double min_read_skew = 3;
     // A volume's use at the peak is known after this much of it, or else after 18 hours.
     Duration min_peak_time = 2h;
-    // A volume without a request for this long is detached, if this share of the others had one.
-    Duration min_detached_time = 1h;
-    double min_requested_share = 0.8;
   } tiers;
 
   struct Migration {

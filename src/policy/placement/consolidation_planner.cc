@@ -112,7 +112,8 @@ class ConsolidationPlanner::TransferStarter {
   bool HasBandwidth(const Transfer& transfer) const {
     const auto is_available = [&](DiskId disk) {
       return disk_backlogs_[disk] < kParameters.migration.max_disk_backlog &&
-             CanMoveHomes(model_.nodes[disk.node]) && space_.AcceptsHomes(disk);
+             CanMoveHomes(model_.nodes[disk.node]) && !model_.GetDisk(disk).is_avoided &&
+             space_.AcceptsHomes(disk);
     };
     return is_available(transfer.source) && is_available(transfer.target) &&
            link_backlogs_[transfer.target.node] < kParameters.migration.max_link_backlog;
@@ -220,6 +221,12 @@ void ConsolidationPlanner::PlanDueCell(ClusterModel& model, const SpaceMap& spac
 std::vector<ConsolidationPlanner::Transfer> ConsolidationPlanner::PlanTransfers(
     ClusterModel& model, const SpaceMap& space, std::span<const NodeId> nodes, bool is_continued) {
   const LayoutDraft draft = BuildLayoutDraft(model, space, nodes, tiers_);
+  // A plan without the peak would be replaced the next night; see journal/tiered-placement.md.
+  const size_t known_count =
+      std::ranges::count_if(draft.volumes, [&](const LayoutDraft::Volume& volume) {
+        return model.volumes.at(volume.id).history.usage().is_peak_known();
+      });
+  if (2 * known_count <= draft.volumes.size()) return {};
   std::optional<TierAssignment> assignment;
   double best_profit = std::max(kParameters.migration.min_gain_watts,
                                 is_continued ? 0

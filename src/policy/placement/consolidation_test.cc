@@ -88,9 +88,8 @@ class ProviderTest : public ConsolidationTest {
 TEST_F(ProviderTest, NewVolumesFillTheFewestServers) { EXPECT_EQ(CountNodes(ListHotDisks()), 10); }
 
 TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOnePeakAndMovesStop) {
+  RunHours(3, /*is_peak=*/false);
   RunHours(3, /*is_peak=*/true);
-  move_count_ = 0;
-  RunHours(1, /*is_peak=*/true);
   EXPECT_EQ(move_count_, 0);
   RunHours(6, /*is_peak=*/false);
   EXPECT_LE(ListHotDisks().size(), 33);

@@ -85,7 +85,7 @@ class ImportPlanner {
     for (const NodeModel& node : model_.nodes) {
       if (node.id != source.node && !model_.HasLastHomes(node)) continue;
       for (const DiskModel& disk : node.disks) {
-        if (is_claimed_[disk.id] || !CanMoveHomes(node) ||
+        if (is_claimed_[disk.id] || disk.is_avoided || !CanMoveHomes(node) ||
             space_.GetFreeSize(disk.id) < run.range.length + space_.max_run_size() ||
             !KeepsSeparation(model_, std::span(run.disks).subspan(1), source, disk.id)) {
           continue;

@@ -34,20 +34,12 @@ void Activity::Add(const Activity& volume, double read_share) {
       volume.wakes_per_second * std::min(1.0, kParameters.tiers.reads_per_wake * read_share);
 }
 
-bool IsDetached(const ClusterModel& model, const VolumeModel& volume) {
-  return !volume.history.has_been_read() && volume.write_count == 0 &&
-         volume.age >= kParameters.tiers.min_detached_time &&
-         model.placement_prices.requested_volume_share >= kParameters.tiers.min_requested_share;
-}
-
-Activity EstimateActivity(const ClusterModel& model, const VolumeModel& volume) {
+Activity EstimateActivity(const VolumeModel& volume) {
   const UsageHistory& usage = volume.history.usage();
   const WakeStatistics& bursts = volume.history.bursts();
   Activity activity;
   if (volume.is_resident()) {
     activity.hazards = {ComputeHazard(1), ComputeHazard(1)};
-  } else if (IsDetached(model, volume)) {
-    return {};
   } else {
     activity.hazards = {ComputeHazard(usage.ForecastOffPeakShare()),
                         ComputeHazard(usage.is_peak_known() ? usage.GetBusyShare(kPeak) : 1)};
@@ -74,10 +66,7 @@ LayoutCost::LayoutCost(const ClusterModel& model) : model_(model) {
 Tier LayoutCost::SelectTier(const VolumeModel& volume, const Activity& activity, double stall_rate,
                             double read_density, std::optional<Tier> previous_tier) const {
   const PolicyParameters::Tiers& parameters = kParameters.tiers;
-  if (volume.is_resident()) return Tier::kHot;
-  if (!volume.history.usage().is_peak_known()) {
-    return IsDetached(model_, volume) ? Tier::kCold : Tier::kHot;
-  }
+  if (volume.is_resident() || !volume.history.usage().is_peak_known()) return Tier::kHot;
   if (!CanAffordSleep(model_, volume, stall_rate * period_shares_[kOffPeak])) return Tier::kHot;
   if (std::max(read_density, 1 / read_density) < parameters.min_read_skew) read_density = 1;
   // Both are for a disk that is full of such runs.

@@ -28,11 +28,7 @@ struct Activity {
   void Add(const Activity& volume, double read_share);
 };
 
-// True if the volume has had no request for hours, while nearly all others have. A guest that is
-// attached writes at least its journal.
-bool IsDetached(const ClusterModel& model, const VolumeModel& volume);
-
-Activity EstimateActivity(const ClusterModel& model, const VolumeModel& volume);
+Activity EstimateActivity(const VolumeModel& volume);
 
 // Both estimates are concave, so they fall as activity is concentrated.
 class LayoutCost {

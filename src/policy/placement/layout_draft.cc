@@ -17,7 +17,7 @@ double EstimateSharedLoad(const ClusterModel& model, const VolumeModel& volume) 
   const double busy_share = std::max(usage.GetBusyShare(kOffPeak), usage.GetBusyShare(kPeak));
   const double load = EstimatePeakLoad(model, volume, /*is_off_peak=*/true) *
                       std::min(1.0, busy_share / kParameters.migration.coinciding_busy_share);
-  if (usage.is_peak_known() || IsDetached(model, volume)) return load;
+  if (usage.is_peak_known()) return load;
   return std::max(load, kParameters.migration.unknown_volume_load);
 }
 
@@ -71,12 +71,10 @@ LayoutDraft BuildLayoutDraft(const ClusterModel& model, const SpaceMap& space,
       has_runs = has_runs || footprint.first_gear_bytes > 0;
     }
     if (!has_runs || volume.volume_class() == VolumeClass::kArchive) continue;
-    draft.volumes.push_back(
-        {.id = id,
-         .activity = EstimateActivity(model, volume),
-         .stall_rate =
-             IsDetached(model, volume) ? 0 : EstimateStallRate(volume, risks.EstimateRisk(volume)),
-         .is_small = space.IsSmallVolume(volume.size)});
+    draft.volumes.push_back({.id = id,
+                             .activity = EstimateActivity(volume),
+                             .stall_rate = EstimateStallRate(volume, risks.EstimateRisk(volume)),
+                             .is_small = space.IsSmallVolume(volume.size)});
     AddRuns(model, cost, volume, disk_indexes, tiers, draft);
   }
   return draft;

@@ -7,7 +7,6 @@ namespace spindown {
 // What activity has recently cost in each period. The totals are integrals over decayed time.
 struct PlacementPrices {
   Duration age{};
-  double requested_volume_share = 0;  // Of the volumes, those that have had a request.
   Duration unsampled_time{};
   Duration unsampled_run_time{};
   PeriodValues elapsed_seconds{};  // Decays with all time, and the others within their period.

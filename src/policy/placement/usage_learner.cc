@@ -73,13 +73,6 @@ std::vector<double> MeasureLeadingShares(const ClusterModel& model) {
   return excesses;
 }
 
-double MeasureRequestedShare(const ClusterModel& model) {
-  const auto count = std::ranges::count_if(model.volumes, [](const auto& entry) {
-    return entry.second.write_count > 0 || entry.second.history.has_been_read();
-  });
-  return static_cast<double>(count) / std::max(1.0, static_cast<double>(model.volumes.size()));
-}
-
 void LearnPrices(const ClusterModel& model, Duration elapsed, size_t period,
                  PlacementPrices& prices) {
   for (double& seconds : prices.elapsed_seconds) {
@@ -134,7 +127,6 @@ void LearnUsage(ClusterModel& model) {
   if (prices.unsampled_run_time < kParameters.usage.run_sample_interval) return;
   const Duration run_time = std::exchange(prices.unsampled_run_time, {});
   for (auto& [id, volume] : model.volumes) SampleRuns(model.config.policy, run_time, volume);
-  prices.requested_volume_share = MeasureRequestedShare(model);
   model.leading_run_shares = MeasureLeadingShares(model);
   for (auto& [id, volume] : model.volumes) model.UpdateLayout(volume);
 }
