@@ -5,6 +5,8 @@ simulator; `always-on` needs 222.8 kWh. *The screen* is `policy_screen`, which r
 without queueing. Temporary patches gave it aged volumes and the fleet. 13 W is one point of saving. Seeds 301 to
 304 were used for tuning, and every fleet figure is one run. Unrelated changes move its violated windows by about 3.
 
+[Tiers](tiered-placement.md) have since replaced the search that this entry describes.
+
 ## Problem
 
 The fleet saved 48%, because nearly every first home spun all week. Consolidation moved whole volumes by fixed
