@@ -120,6 +120,14 @@ bool ReadBarrier::CanDelegateTo(StreamId stream) const {
 std::optional<BarrierStream> ReadBarrier::ProposeStream(StreamId known_stream) {
   const Stream* const stream = SelectStream();
   if (stream == nullptr || stream->id == known_stream) return std::nullopt;
+  // With a local member, this barrier takes half of the messages of the gateway's. That matters
+  // only where no read waits for a seek; see journal/passthrough-cost-of-0.4.0.md.
+  const auto is_local = [&](const DiskStatus* disk) {
+    return disk->id.node == volume_.host().node;
+  };
+  if (!volume_.host().tuning.has_seeks && std::ranges::any_of(stream->disks, is_local)) {
+    return std::nullopt;
+  }
   BarrierStream proposal{.id = stream->id};
   for (size_t index = 0; const auto& member : stream->members) {
     const NodeId node = member.disk.node;

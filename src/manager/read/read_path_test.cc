@@ -226,6 +226,18 @@ TEST_F(ReadPathTest, BarrierIsDelegatedOnlyToAnOpenStream) {
   EXPECT_EQ(response->proposed_stream.value().members[0].node, 5);
 }
 
+TEST_F(ReadPathTest, ManagerWithALocalMemberAndNoSeeksKeepsTheBarrier) {
+  config_.disk.profile = "passthrough";
+  manager_node_ = 3;
+  StartCluster();
+  Write(kBlock, 'a');
+  EXPECT_FALSE(Call(ReadVolumeRequest{.range = kBlock})->proposed_stream);
+  manager_node_ = 1;
+  FailOver();
+  Write(kBlock, 'b');
+  EXPECT_TRUE(Call(ReadVolumeRequest{.range = kBlock})->proposed_stream);
+}
+
 TEST_F(ReadPathTest, FailedReadDoesNotDelegateItsBarrier) {
   StartWithReclaimedBlock();
   const StreamId stream =
