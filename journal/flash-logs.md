@@ -19,7 +19,12 @@ The cost and the factor of six, which is the ratio of the transfer rates, were c
 
 ## Result
 
-`simulate --workload office-week --racks 3 --start-hour 58 --hours 0.2 --seed 701 --set node.flash_log=true` has a write p50 of 0.53 ms and a p99 of 1.19 ms.
+`simulate --workload office-week --racks 3 --start-hour 58 --hours 0.5`, seeds 701 to 705:
+
+| | Write p50, ms | Write p99, ms | Read p99, ms | Disk energy, Wh |
+| --- | --- | --- | --- | --- |
+| Logs on disks | 5.8 to 5.9 | 11.9 to 13.4 | 16.0 to 16.4 | 405 to 416 |
+| `--set node.flash_log=true` | 0.53 | 1.13 to 1.33 | 16.0 to 16.6 | 417 to 426 |
 
 An eighth of the fault seeds have a flash log, with the faults of any disk. A guest runs a mixed cluster on QEMU's NVMe controller and on `scsi_debug`. No physical device was tested.
 The real device is driven through the threads of the SCSI layer, which adds two wakeups to each append.

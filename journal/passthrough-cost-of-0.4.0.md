@@ -17,6 +17,35 @@ three alternating runs of each release build. Cells are the median requests/s, w
 | 16 volumes, 4 KiB write | 60,403 (54,622-60,880) | 45,048 (41,285-46,136) | **25% slower** |
 | 16 volumes, 4 KiB mixed | 96,764 (72,734-100,783) | 59,598 (48,763-62,318) | **38% slower** |
 
-The four losses lie outside both ranges. None is diagnosed. The candidates, by reading, are the gateway's barrier, which adds two calls to
-each read at depth 1; the new polling rule; and the placement of managers and log groups, which decides how many hops are local.
-Each needs its own alternating runs.
+The four losses lie outside both ranges. The first guesses were the gateway's barrier, the new polling rule, and placement.
+
+## Diagnosis
+
+Packet counts, device bytes and the CPU time of each process separated the causes. The rates below are from the same kind of machine.
+
+| Loss | Cause | Evidence |
+| --- | --- | --- |
+| Both loads at depth 1 | A log group on three nodes has three pairs, and its first one is arbitrary. Without the manager's node, a request takes two more messages. | 8.3 packets for a write instead of 6.3. `b278678` has the same two modes: 2,290 to 2,578 writes/s with a local member, and 1,860 to 2,333 without. |
+| Reads at depth 1, in addition | With a local member, the gateway's barrier has four messages where the manager's has two. A cache miss also sends the confirmation apart from the data, which draws a bare ACK. | 7.7 packets instead of 6.6 on the same nodes, and a p50 of 180 to 190 µs instead of 143. |
+| Both loads of 16 volumes | The first reclaim pass now starts after about 4 s instead of 7, inside the measured 3 s. No work was added. | 6.3 device bytes for each byte in that interval, and 9.0 in the later one of `b278678`. Over 15 s the mean write rates of three runs were 47,800, 54,100 and 39,700, against 46,700, 43,100 and 29,300. |
+| None | The polling rule | At most 0.1 wakeups for a request at depth 1, in both builds |
+
+## Changes
+
+**A manager prefers a pair with a local member, if neither disk seeks.** Rotating disks keep the group's order, because a disk that takes appends is busy at any rate.
+With this and [the new event loop](cpu-time-of-a-request.md), three alternating runs gave:
+
+| 4 KiB | `b278678` | With both changes |
+| --- | --- | --- |
+| Read, depth 1 | 7,215 (6,786-8,033) | 5,841 (5,195-6,476) |
+| Read, depth 32 | 59,738 (58,390-68,672) | 74,102 (71,105-77,940) |
+| Write, depth 1 | 2,542 (2,466-2,812) | 2,356 (2,205-2,462) |
+| Write, depth 32 | 22,989 (19,614-23,607) | 25,791 (22,747-26,190) |
+| Mixed, depth 32 | 29,416 (28,576-33,706) | 31,928 (31,500-34,514) |
+
+In a second series, writes at depth 1 were level in two rounds (2,254 to 2,528 against 2,290 to 2,578), and slower in a third on a contended host (1,618 and 1,706 against 1,860 and 2,333).
+
+**Such a manager also keeps the barrier,** if no disk of its node seeks. That restores the messages of `b278678` for the reads at depth 1: 6.8 packets in both, on a loaded host. **Its rate on an idle machine was not measured.**
+Switching the barrier inside one cluster on a loaded host showed no difference at depth 1, and 5 to 10% for the manager's barrier at depth 32, within the spread.
+
+Vitastor was not run again, so the geometric mean against it is unknown. Its large writes still put half as many bytes on the device.

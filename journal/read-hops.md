@@ -79,5 +79,7 @@ move a log group off disks that serve many reads, and reclaim the write buffer b
 
 ## The other two settings
 
+The first was [deleted later](cpu-time-of-a-request.md).
+
 `manager.append_interval_ms` and `manager.max_reclaim_mib_per_second` stay. They limit the packet rate and the bursts on a slow link. The
 simulator charges no CPU time for a packet and has 10 Gbit/s links, so only a run at full size can show that the default is as good.
