@@ -35,6 +35,14 @@ an expected wake within 80% of its allowance. It stays `sleeping`, so its server
 
 On the first 60 hours of the trace fleet, the first version cost 25 W of 499, and only raised the volumes on target from 61 to 63%: its volumes miss through their own bursts, whatever spins.
 A volume therefore holds no disk once queueing alone has used twice its allowance, and does not override the sleep of cold disks while the cluster's target is unreachable.
+With that and [the tiers](tiered-placement.md), the allowance costs 5 W of 528 there, and raises the volumes on target from 73 to 78%. Both runs violate over 10% of their windows: 23 and 21 of 139.
+
+With the first version of the tiers, two request-level runs of `provider-week` on new seeds had every often-read volume on target:
+
+| Servers, start hour + hours, seed | Disk W | Read p99, ms | Write p99, ms | Failed gate |
+| --- | --- | --- | --- | --- |
+| 12, 113.5 + 18, 851 | 373 | 13.2 | 16.6 | None |
+| 6, 50 + 12, 852 | 251 | 15.6 | 18.7 | Eight start/stop cycles of a disk in half a day |
 
 ## Misses without a stall
 
