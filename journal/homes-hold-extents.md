@@ -51,7 +51,7 @@ The model has no liveness property, no snapshots, no bulk writes and no legacy h
 | Design | Built | Why |
 | --- | --- | --- |
 | A bitmap of 4 MiB extents | Sorted ranges of sectors, stored as run lengths of one or two bytes | With a bitmap, an extent with one unreachable sector cannot move, and pins its records. With ranges, the target holds everything else, including a partial write to the damaged unit. That replaces `absent_ranges` and `unchanged_ranges` by no rule at all. |
-| A fixed extent, doubled for long runs | 256 KiB, doubled for each 8,192 listed ranges of the volume | The first write to an extent costs its copy. 4 MiB would limit a disk to about 40 such writes a second (an estimate). The size is only an alignment, so it can change at any time. |
+| A fixed extent, doubled for long runs | 64 KiB, doubled in ten steps from 32,768 listed ranges of the volume | The first write to an extent costs its copy. The results below compare the sizes. The size is only an alignment, so it can change at any time. |
 | At most four partial homes in a run | One bound of 65,536 ranges for the volume | It bounds the same thing, the size of the state. |
 | A release is a `CommitHomeChange` | Only the first, which makes a readable home partial | That commit orders the release with a power-off, which counts only readable homes. Later releases are stored by the commit that truncates, and the second journal is needed only before a range is overwritten. |
 | A step pins its extents at its version | It pins them at their floor, one window at a time | The model reads the logged values when it plans the step. The code reads them after the direct copy, when the source may have passed them. |
@@ -64,6 +64,26 @@ becomes a placeholder and frees its space; its copy starts again.
 
 **What failed.** The first 400 fault seeds had eight stalls: a copy that waited for a pass left the home reserved if that pass completed it.
 One of the next 1,000 found an older livelock, [bug-direct-preservation-deadline.md](bug-direct-preservation-deadline.md).
+
+**Results.** Virtual time, four servers with one disk each, a volume of 100 GiB, `fail_disk,0` after 2 of 15 minutes, three seeds unless stated. The random load offers
+100 writes of 16 KiB a second to logs of 64 MiB, which is more than the repair can absorb.
+
+| | Replacements (`eeff6f2`) | Held ranges |
+| --- | --- | --- |
+| Sequential writes of 50 MiB/s, logs of 1 GiB: repair | 1,866 to 1,900 s | 1,438 to 1,446 s, with the first variant below |
+| The same: refused writes | 0 | 0 |
+| A 900 GB disk at peak, 24 servers, `repair_time`, seed 1 | 21.1 min ([direct-copy.md](direct-copy.md)) | 20.3 min, with the first variant |
+
+| Random load | Writes/s after the fault | Refused, of 90,000 | Repair |
+| --- | --- | --- | --- |
+| Replacements | 75 (two seeds) | 0 | 1,670 to 1,698 s |
+| 256 KiB, doubled for each 8,192 ranges, each copied directly | 46 to 49 (two seeds) | 0, 3,024, 0 | 1,548 to 1,606 s |
+| 256 KiB until 32,768 ranges; short ranges relayed in batches | 54 to 57 (two seeds) | 161, 0 | 1,690 to 1,708 s |
+| The same with 64 KiB (chosen) | 56 to 58 | 0 | 1,658 to 1,698 s |
+| The same with 256 instead of 64 ranges in a pass | 56 to 58 | 0 | 1,664 to 1,694 s |
+
+The chosen variant keeps the old rate for the first 16,000 scattered writes. Then the bound on the state makes the extents grow, which a replacement, with its
+valid units on its own disk, did not need. That is the price of this design. With default logs, a release starts only after 5.6 GB of writes or an hour.
 
 **Not closed.** `lost-range-limit-blocks-rebuild`: each gap between two logged writes still needs an entry in one etcd value, whether as a
 lost range or as a range that is not held.

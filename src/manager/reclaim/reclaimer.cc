@@ -40,6 +40,7 @@ constexpr int kPassOverrunFactor = 2;  // A pass may take this multiple of its p
 // Of the copy within one pass, in model time. The end of a pass costs the target a few rotations.
 constexpr Duration kCopyTime = 5s;
 constexpr Duration kUrgentCopyTime = 1s;
+constexpr uint64_t kMaxRelayedLength = kMiB;
 constexpr Duration kMaxQueuePenalty = 5min;  // Model time.
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
@@ -406,6 +407,10 @@ Task<Result<RangeSet>> Reclaimer::CopyRanges(Run& run, HomeWriter& writer,
     return volume_.model_clock().GetTime() + (is_urgent ? kUrgentCopyTime : kCopyTime);
   };
   RangeCopier copier(copies_, run, writer);
+  std::vector<ByteRange> short_ranges = pinned_ranges.ranges();
+  std::erase_if(short_ranges, [](ByteRange range) { return range.length > kMaxRelayedLength; });
+  const Result<> relayed = co_await copier.RelayRanges(RangeSet(std::move(short_ranges)));
+  if (!relayed) co_return ForwardError(relayed);
   Result<uint64_t> end_offset = co_await copier.CopyRanges(pinned_ranges, get_deadline());
   if (end_offset && copy_offset != nullptr) {
     const RangeSet remaining({MakeRange(*copy_offset, run.range().end())});

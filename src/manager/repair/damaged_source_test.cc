@@ -174,9 +174,9 @@ TEST_F(DamagedSourceTest, TargetWithTruncatedWritesMarksAdjacentSectorsAsLostAtO
   RemoveNode(2);
   GetView(2).may_return = false;
   ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).is_readable; }, 1min));
-  // Only the new home has the extent between these ranges.
+  // Only the new home has the unit between these ranges.
   EXPECT_THAT(GetStoredState().lost_ranges,
-              testing::ElementsAre(ByteRange{0, kMiB}, MakeRange(kMiB + (256 * kKiB), 2 * kMiB)));
+              testing::ElementsAre(ByteRange{0, kMiB}, MakeRange(kMiB + kUnitSize, 2 * kMiB)));
   EXPECT_EQ(Read({kMiB, kUnitSize}), std::string(kUnitSize / kSectorSize, 'b'));
 }
 

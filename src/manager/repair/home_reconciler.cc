@@ -141,6 +141,7 @@ Task<> HomeReconciler::ListHome(Run& run, HomeId home_id) {
 
 const Home* HomeReconciler::FindReturnedHome(size_t run_index) const {
   const Run& run = runs_[run_index];
+  if (std::ranges::none_of(run.homes(), &Home::IsPartial)) return nullptr;
   const std::vector<DiskId>& disks = volume_.record().runs[run_index].disks;
   uint64_t held_size = run.range().length;
   for (const DiskId disk : disks) {

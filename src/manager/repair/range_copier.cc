@@ -64,6 +64,14 @@ Task<Result<uint64_t>> RangeCopier::CopyRanges(const RangeSet& ranges, TimePoint
   co_return run_.range().end();
 }
 
+Task<Result<>> RangeCopier::RelayRanges(const RangeSet& ranges) {
+  if (!run_.PinRanges(writer_.GetHome(), ranges)) co_return {};
+  const RangeSet data_ranges = ranges.Intersect(RangeSet(runs_.allocation().ranges()));
+  copied_ranges_ = copied_ranges_.Unite(ranges);
+  zero_ranges_ = zero_ranges_.Unite(ranges.Subtract(data_ranges));
+  co_return co_await writer_.WriteRanges(data_ranges.ranges(), {});
+}
+
 Task<Result<RangeSet>> RangeCopier::Finish() {
   Result<> status = co_await writer_.WriteRanges({}, zero_ranges_.ranges());
   if (status) status = co_await writer_.AwaitSentBatch();

@@ -25,6 +25,9 @@ class RangeCopier {
   // model time `deadline`, or where a floor has passed the pass version. Returns that offset, or
   // the end of the run.
   Task<Result<uint64_t>> CopyRanges(const RangeSet& ranges, TimePoint deadline);
+  // Copies `ranges`, which the home lacks, through the manager. For short ranges that is faster: a
+  // request has several of them, and their logged data.
+  Task<Result<>> RelayRanges(const RangeSet& ranges);
   // Returns the copied ranges once no batch is in flight. They are pinned, and not yet durable.
   Task<Result<RangeSet>> Finish();
 

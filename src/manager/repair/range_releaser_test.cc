@@ -169,11 +169,11 @@ TEST_F(RangeReleaserTest, ReturningHomeIsOverwrittenOnlyOnceASecondJournalHasIts
 
 TEST_F(RangeReleaserTest, ReturningHomeRepairsATornUnitOfAReleasedRange) {
   ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
-  CorruptSector(2, 'a', kUnitSize / kSectorSize);
+  CorruptSector(2, 'a');
   StartNode(2);
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(2) && GetReport().intact_home_count >= 2; }));
   for (const NodeId node : {1, 7}) KillNode(node);
-  EXPECT_EQ(Read({kUnitSize, 512}), "a");
+  EXPECT_EQ(Read({0, 1024}), "ab");
 }
 
 TEST_F(RangeReleaserTest, ReadsUseEachPartialHomeOnlyWhereItIsCurrent) {

@@ -67,7 +67,10 @@ struct Home : HomeRecord {
   bool TakesReclaim() const { return HasData() && !IsLegacy() && !IsOutdated(); }
   bool Holds(ByteRange range) const { return !held_ranges || held_set.Contains(range); }
   // True for a legacy replacement whose valid ranges are unknown in this boot of its node.
-  bool AwaitsListing() const { return replacement && legacy->listed_boot_id != status->boot_id; }
+  bool AwaitsListing() const {
+    return replacement &&
+           (legacy->listed_boot_id == 0 || legacy->listed_boot_id != status->boot_id);
+  }
   // True if a read of `range` can use this home, once its disk is available and it is listed.
   bool CanSupply(ByteRange range) const {
     return HasData() && !IsOutdated() && Holds(range) &&

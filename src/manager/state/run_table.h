@@ -121,7 +121,7 @@ class RunTable {
   // Returns the number of ranges in all HomeRecord::held_ranges.
   size_t CountHeldRanges() const;
   // Returns the alignment of the ranges that a home gains or loses for a scattered write. It grows
-  // with CountHeldRanges(), from 256 KiB to 64 MiB.
+  // with CountHeldRanges(), from 64 KiB to 64 MiB.
   uint64_t GetExtentSize() const;
 
  private:
