@@ -231,6 +231,19 @@ TEST_F(ExtentStoreTest, ReadOfANewEpochWaitsForAnOverlappingAcceptedWrite) {
   EXPECT_TRUE(world_.probes().hit_counts().contains("extent_store.read_waits_for_lower_epoch"));
 }
 
+TEST_F(ExtentStoreTest, ReadFailsIfALaterEpochHasBegunToCopyToItsHome) {
+  for (const bool is_partial : {false, true}) {
+    HomeReference home = MakeHome(1);
+    ASSERT_TRUE(Write(home, MakeSector('a')));
+    const auto read =
+        Call(ReadHomeRequest{.header = header_, .home = home, .ranges = {{kGiB, kSectorSize}}});
+    ++header_.epoch;
+    home.is_partial = is_partial;
+    ASSERT_TRUE(Write(home, MakeSector('b')));
+    EXPECT_EQ(HasError(world_.RunToCompletion(read), ErrorCode::kFenced), is_partial);
+  }
+}
+
 TEST_F(ExtentStoreTest, ReusedFragmentsFillTheDiskAndShowNoOldData) {
   ASSERT_TRUE(Write(MakeHome(9, (GetDataRange().length / kExtentSize) - 4), MakeSector('a')));
   for (HomeId id = 1; id <= 4; ++id) {

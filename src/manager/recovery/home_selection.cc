@@ -32,13 +32,17 @@ const Home* FindNewestHome(const RunTable& runs, const Run& run) {
 
 // The right files of an outdated home can return with writes that no other copy has.
 bool AwaitsConsent(const VolumeRecord& record, const Run& run) {
+  const auto has_unique_writes = [&](const Home& home) {
+    RangeSet ranges = run.GetHeldRanges(home);
+    for (const Home& other : run.homes()) {
+      if (other.TakesReclaim() && !other.status->is_removed && other.watermark >= home.watermark) {
+        ranges = ranges.Subtract(run.GetHeldRanges(other));
+      }
+    }
+    return !ranges.empty();
+  };
   return NeedsSelection(run) && std::ranges::any_of(run.homes(), [&](const Home& home) {
-           const auto has_its_writes = [&](const Home& other) {
-             return other.TakesReclaim() && !other.status->is_removed &&
-                    other.watermark >= home.watermark;
-           };
-           return home.IsOutdated() && !home.IsAbandoned(record) &&
-                  std::ranges::none_of(run.homes(), has_its_writes);
+           return home.IsOutdated() && !home.IsAbandoned(record) && has_unique_writes(home);
          });
 }
 
@@ -69,7 +73,8 @@ Task<bool> ConfirmNewestHomes(VolumeContext& volume, RunTable& runs,
   }
   co_await confirmations.Join();
   co_return std::ranges::equal(runs, kept_homes, [&](const Run& run, const KeptHome& kept) {
-    return FindNewestHome(runs, run) == kept.home;
+    // The confirmation can have found the only readable home outdated.
+    return FindNewestHome(runs, run) == kept.home && !AwaitsConsent(volume.record(), run);
   });
 }
 

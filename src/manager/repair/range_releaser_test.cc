@@ -232,6 +232,12 @@ TEST_F(RangeReleaserTest, AcceptedLogLossKeepsThePartialCopiesOfAnErasedHome) {
   ASSERT_TRUE(WaitUntil([&] { return !GetReport().lost_streams.empty(); }));
   record_.abandoned_streams = GetReport().lost_streams;
   StoreRecord();
+  // The erased home may have had the lost records of the ranges that only node 2 holds.
+  ASSERT_TRUE(WaitUntil([&] { return !GetReport().outdated_homes.empty(); }));
+  world_.RunFor(1min);
+  ASSERT_EQ(GetReport().phase, ManagerPhase::kRecovering);
+  record_.abandoned_homes = GetReport().outdated_homes;
+  StoreRecord();
   WaitUntilServing();
   StartNode(2);
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(2); }));

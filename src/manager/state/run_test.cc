@@ -70,6 +70,17 @@ TEST_F(RunTest, RecoveryIgnoresThePartOfARecordThatIsNotAboveItsFloor) {
   EXPECT_THAT(ListEntries(), ElementsAre(kSecondHalf));
 }
 
+TEST_F(RunTest, ReleaseInvalidatesOnlyTheEarlierReadsOfItsHome) {
+  LoadRepair();
+  RunPass(3, 1, RangeSet({kFirstHalf}));
+  const uint64_t release_count = run_.release_count();
+  run_.ReleaseRanges(GetHome(2), RangeSet({kFirstHalf}));
+  RunPass(2, 1, RangeSet({kFirstHalf}));
+  EXPECT_TRUE(run_.HasReleasedSince(2, release_count));
+  EXPECT_FALSE(run_.HasReleasedSince(2, run_.release_count()));
+  EXPECT_FALSE(run_.HasReleasedSince(1, release_count));
+}
+
 TEST_F(RunTest, PinnedRangeKeepsItsEntriesUntilTheCopyEnds) {
   LoadRepair();
   run_.BeginPass(GetHome(3), {1}, {});
