@@ -57,10 +57,11 @@ The model has no liveness property, no snapshots, no bulk writes and no legacy h
 | A step pins its extents at its version | It pins them at their floor, one window at a time | The model reads the logged values when it plans the step. The code reads them after the direct copy, when the source may have passed them. |
 | A task for each target | The Reclaimer's pass gains the pinned ranges; the copy calls the same pass | With one task, the snapshot store's run could wait for the copy slot of a run whose preservation waits for that store. |
 | A placeholder stays on its disk | It moves to the target's disk under a new ID | Otherwise a rebuild in place needs twice the space, and `disk replace --destroyed` waits for the copy. |
-| One legacy holder with `IncompleteHomeReader` | Each legacy home is a read-only holder, whose valid ranges each manager lists once | The ordinary read planner then serves them, and the reader and the extent store's special units are deleted. Storing the listing was rejected: it has no bound. |
+| One legacy holder with `IncompleteHomeReader` | Each legacy home is a read-only holder, whose valid ranges each manager lists once | The ordinary read planner then serves them, and the reader and the extent store's special units are deleted. The listing has no bound, so it is stored only where it is small. |
 
-A stored replacement is not filled in place, so its disk needs space for the new home beside it. One without truncated writes, the usual case,
-becomes a placeholder and frees its space; its copy starts again.
+A stored replacement without truncated writes, the usual case, becomes a placeholder and frees its space; its copy starts again. Any other one becomes a partial home
+once it is listed and has stored a write stamp. The first version added a new home beside it instead, relying on the headroom that placement leaves. A model reviewer showed on
+real processes that a repair can fill its target disk, so writes waited without end after the upgrade. That remains possible for a replacement with over about 16,000 valid ranges.
 
 **What failed.** The first 400 fault seeds had eight stalls: a copy that waited for a pass left the home reserved if that pass completed it.
 One of the next 1,000 found an older livelock, [bug-direct-preservation-deadline.md](bug-direct-preservation-deadline.md).

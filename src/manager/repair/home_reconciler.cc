@@ -64,6 +64,23 @@ std::unexpected<Error> MakeChangedHomesError() {
   return MakeError(ErrorCode::kConflict, "the placement or the homes of the run have changed");
 }
 
+Task<Result<>> AdoptHome(const VolumeCopies& copies, Run& run, HomeId home_id) {
+  HomeWriter writer(copies, run, *run.FindHome(home_id), IoPriority::kUrgentReclaim);
+  // The watermark does not reveal a rollback of the units that the replacement's copy has written.
+  const Result<> written = co_await writer.WriteLastBatch(HomeBatch(), writer.GetHome().watermark);
+  if (!written) co_return written;
+  const Home& home = writer.GetHome();
+  if (!home.replacement || home.legacy->listed_boot_id != writer.boot_id() ||
+      FindAdoptableHome(copies.runs, run, home.disk) != &home) {
+    co_return MakeChangedHomesError();
+  }
+  AdoptReplacement(copies.runs, run, home_id,
+                   Version::Make(copies.volume.epoch(), home.write_sequence),
+                   copies.volume.model_clock().GetTime());
+  co_await copies.committer.CommitAndReplicate();
+  co_return {};
+}
+
 // Returns null unless exactly one home of `run` can be read now.
 DiskStatus* FindOnlySource(const Run& run) {
   const auto is_source = [](const Home& home) {
@@ -224,7 +241,11 @@ void HomeReconciler::StartCopy(size_t run_index, DiskStatus& target) {
   const Run& run = runs_[run_index];
   const Home* const home = FindTarget(run, target.id);
   if (home != nullptr && home->IsOutdated()) return;
-  if (home == nullptr && HasLostHome(run_index)) {
+  if (const Home* const legacy = FindAdoptableHome(runs_, run, target.id);
+      legacy != nullptr && home == nullptr) {
+    if (legacy->AwaitsListing() || !target.IsAvailable()) return;
+    tasks_.Spawn(RunStep(run_index, target.id, AdoptHome(copies_, runs_[run_index], legacy->id)));
+  } else if (home == nullptr && HasLostHome(run_index)) {
     if (!target.IsLost()) tasks_.Spawn(RunStep(run_index, target.id, AddHome(run_index, target)));
   } else if (CanStartCopy(run_index, target) &&
              !(HasLostHome(run_index) && AwaitsReturn(run_index))) {

@@ -176,6 +176,40 @@ TEST_F(RangeReleaserTest, ReturningHomeRepairsATornUnitOfAReleasedRange) {
   EXPECT_EQ(Read({0, 1024}), "ab");
 }
 
+TEST_F(RangeReleaserTest, StoredReplacementIsFilledInPlace) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
+  KillManager();
+  // The same contents, as feature level 5 has stored them.
+  VolumeState state = GetStoredState();
+  const HomeRecord failed = GetStoredHome(2);
+  const HomeRecord target = GetStoredHome(7);
+  state.runs[0].homes = {
+      GetStoredHome(1),
+      {.id = target.id,
+       .disk = target.disk,
+       .watermark = target.watermark,
+       .is_readable = false,
+       .replacement = Replacement{failed.watermark, {{kMiB, kUnitSize}, {2 * kMiB, kMiB}}}},
+      {.id = failed.id,
+       .disk = failed.disk,
+       .watermark = kLatestVersion,
+       .is_readable = false,
+       .bypassed_watermark = failed.watermark}};
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(7).write_stamp > Version{}; }));
+  // The next manager has no listing, and only the bypassed home has the other ranges.
+  RemoveNode(1);
+  FailOver();
+  StartNode(2);
+  GetView(2).may_return = false;
+  ASSERT_TRUE(WaitUntil([&] { return IsReadable(7); }));
+  EXPECT_EQ(GetStoredHome(7).id, target.id);
+  EXPECT_THAT(GetStoredState().lost_ranges, testing::IsEmpty());
+  KillNode(2);
+  ExpectChanges();
+}
+
 TEST_F(RangeReleaserTest, ReadsUseEachPartialHomeOnlyWhereItIsCurrent) {
   ASSERT_NO_FATAL_FAILURE(ReleaseChangedRanges());
   Write({4 * kMiB, 1024}, 'd');

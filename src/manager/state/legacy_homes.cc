@@ -82,4 +82,39 @@ Task<Result<>> ListLegacyHome(VolumeContext& volume, RunTable& runs, Run& run, H
   co_return {};
 }
 
+const Home* FindAdoptableHome(const RunTable& runs, const Run& run, DiskId disk) {
+  // The home, the placeholder and the bypassed home each list the ranges.
+  constexpr size_t kCostPerRange = 4;
+  const auto home = std::ranges::find_if(run.homes(), [&](const Home& candidate) {
+    return candidate.disk == disk && candidate.replacement && !candidate.bypassed_watermark &&
+           !candidate.IsOutdated() &&
+           runs.CountHeldRanges() +
+                   (kCostPerRange * candidate.legacy->valid_ranges.ranges().size()) <
+               kMaxHeldRangeCount;
+  });
+  return home == run.homes().end() ? nullptr : &*home;
+}
+
+void AdoptReplacement(RunTable& runs, Run& run, HomeId home_id, Version write_stamp,
+                      TimePoint model_time) {
+  const Home replacement = *run.FindHome(home_id);
+  for (Home& other : run.homes()) {
+    if (FollowsBypassedHome(replacement, other)) {
+      other.unchanged_ranges = FindCurrentRanges(run, other).ranges();
+    }
+  }
+  const RangeSet invalid_ranges = replacement.held_set.Subtract(replacement.legacy->valid_ranges);
+  Home& placeholder = run.AddEmptyHome(runs.AllocateHomeId(), *replacement.status);
+  run.BeginPass(placeholder, replacement.watermark, model_time);
+  run.CompletePass(placeholder, invalid_ranges);
+  run.MakePlaceholder(placeholder, model_time);
+
+  Home& home = *run.FindHome(home_id);
+  home.replacement.reset();
+  home.legacy.reset();
+  home.write_stamp = write_stamp;
+  home.is_repair_target = true;
+  run.ReleaseRanges(home, invalid_ranges);
+}
+
 }  // namespace spindown::manager
