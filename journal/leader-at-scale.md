@@ -54,7 +54,7 @@ is a check of each move's target at its commit.
 **The target of 10 ms is missed, and an idle volume is still visited.** A plan without any change costs as much as one after all reports.
 The profile is flat: 15 loops over the volumes, each waiting for one or two cache lines of an entry of about 900 bytes.
 
-What would remove that:
+What would remove that ([incremental plans](incremental-plans.md) later took another way):
 
 1. Separate learning from deciding. Only the 5 s tick advances the averages, and an idle volume's decay is applied when it is next read.
 2. Give each volume a deadline: the earliest time at which one of its timers (`IsWithin`, the episode gap, the next slot of its schedule) changes a decision.
@@ -63,7 +63,7 @@ What would remove that:
    state or of a node's plan marks the volumes that it serves, through an index by disk.
 4. The stall budget ranks disks by risks that share the class totals, so every risk changes in each plan. Freeze the totals for a minute, and keep each disk's sum.
 
-Steps 1 and 4 change decisions slightly, so `MakeFullScanPolicy` must adopt them too, and the energy figures must be repeated. In the target's
+Steps 1 and 4 change decisions slightly, so the reference policy must adopt them too, and the energy figures must be repeated. In the target's
 daytime most volumes are active, so the tick would still cost about 15 ms; only the plans between ticks become cheap.
 
 ## Real processes
