@@ -30,6 +30,8 @@ during a repair, and every five minutes for spreading. A call still reads one su
 
 The overflowing logs of the model inflate the two middle rows. The first row lacks the spin-ups of second homes for moves, so it is too low.
 
+A week on 24 servers, seed 31, fell from 832 to 716 W: from 39.5% to 47.9% of the disk energy, and from 28.4% to 39.0% of the cluster's, with no failed gate.
+
 The tiers gain more in a larger cluster. This is one run of 60 hours on 60 servers, seed 41, with log groups of 400 volumes. `always-on` draws 3,439 W.
 
 | Mean disk watts | Before: week | Before: weekend | Sorted: Thursday 08:00 to 17:00 | Sorted: the next night | Limit |
@@ -50,7 +52,7 @@ The limit is the weekly mean of [the arithmetic](provider-energy.md#the-limit), 
 | `office-week`, 24 servers | 438 | 452 | The volumes' own allowances cost about 6 W. Before those, and without the spin-ups for moves in the model: 445. |
 | Aged and unlabelled, 12 servers | 290 | 302 | Likewise: 293. The search joined the parts of grown volumes. |
 | `provider-hard-day`, 12 servers, seed 853, steps of 10 s | | 435 | 98.7% of the volumes meet their target, which fails the gate. `resident_load_weight=1` gave 99.1% and 442 W; one run does not justify it. |
-| The trace fleet, request level, seed 1 | 455 | About 545 | The mean of its first 5.5 days, with the volumes' own allowances and with plans before the peak. **This loss is not isolated.** |
+| The trace fleet, request level, seed 1 | 455 | About 545 | The mean of its first 5.5 days, with the volumes' own allowances and with plans before the peak. The final version with `target_each_volume=false` drew 531 W in the first 36 hours, against 527 W. So the allowances probably cause most of the loss; no whole week confirms that. |
 
 At request level, a sort of a tenth of the data on 12 servers (seed 42, Wednesday 02:00 to 04:00) left 0.16% of the reads slow, and violated no window.
 
