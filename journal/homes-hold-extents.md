@@ -74,6 +74,8 @@ One of the next 1,000 found an older livelock, [bug-direct-preservation-deadline
 | Sequential writes of 50 MiB/s, logs of 1 GiB: repair | 1,866 to 1,900 s | 1,438 to 1,446 s, with the first variant below |
 | The same: refused writes | 0 | 0 |
 | A 900 GB disk at peak, 24 servers, `repair_time`, seed 1 | 21.1 min ([direct-copy.md](direct-copy.md)) | 20.3 min, with the first variant |
+| The same from hour 122, seeds 1 and 2 | 16.4 and 15.0 min | 17.4 and 15.1 min, with the placement changes since then |
+| A server from hour 122, seed 1 | 161 min | 160 min; its one partner's link is the limit |
 
 | Random load | Writes/s after the fault | Refused, of 90,000 | Repair |
 | --- | --- | --- | --- |
