@@ -40,3 +40,47 @@ One host of 32 cores cannot send 135,000 requests/s through 600 nodes, and has n
 3. What do the leader and etcd cost with 600 nodes and 99 gateways, and at what load does the cluster saturate?
 
 The smallest cluster that answers them is that of the run above, with three control hosts. Seven machines first check the scripts.
+
+## First run with 30,000 volumes
+
+The code after the changes above: 600 nodes on 100 machines of 4 cores, three control machines of 8 cores, TLS, default settings, sizes at 1/16.
+All 30,000 volumes were attached and written. The load was the peak of `provider-week`. A machine stopped at second 240, the leader was killed at 393,
+and a shed of 30% began at 480. **No request failed, and no read was stale**, also at twice the load. The machine's loss moved its 191 managers and no other.
+
+Other tenants took 70 of the 424 cores, against 19 in the earlier run, so the network was far worse: 4.8 ms at p50 and 64 ms at p99.
+
+| Seconds | Requests/s | Read p50, ms | Its ratio to the limit | Write p50, ms | Its ratio | Read p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 120 to 240 | 137,993 | 13.8 | 1.67 | 24.9 | 2.22 | 11 |
+| 300 to 390, without one machine | 138,257 | 16.6 | 1.84 | 28.4 | 2.22 | 91 |
+| 540 to 660, under the cap | 137,532 | 12.9 | 1.66 | 23.6 | 2.09 | 20 |
+| 660 to 720 | 206,823 | 19.2 | 1.92 | 33.2 | 2.34 | 45 |
+| 720 to 780 | 267,828 | 32.4 | 2.55 | 53.2 | 2.89 | 64 |
+
+**The tail is the clients' own queues.** At the gateways, seconds 540 to 660 had a p99 of 109 ms for reads and 150 ms for writes, or 2.0 and 2.2 times the limit.
+A client has 16 requests in flight, and the mean request took 24 ms, so it completes 660 a second. The busiest volumes ask for more, and their backlog grows for minutes.
+The benchmark has since recorded the time from the send too.
+
+| Mean, ms; seconds 540 to 660 | Total | Hop to the manager | Hop to the logs or home | Barrier, beyond the read | Disks | Overlapping writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Read | 16.5 | 10.0 | 0.6 | 3.3 | 2.3 | |
+| Write | 29.6 | 9.9 | 11.1 | | 7.3 | 1.8 |
+
+The machines waited for round trips: 160 cores were idle, and 8% of the disks active. Nodes used 61 cores, gateways 24 and clients 15, which is 620 µs of the product's
+time for a request. The slowest clients were on the machines with the most stolen time: 99% slow reads at 2.6 stolen cores, against 28% at the median of 0.5.
+
+| Phase, seconds | 50% | 90% | All | Busy part |
+| --- | --- | --- | --- | --- |
+| Create 19,759 volumes, after the leader had settled | 34 | | 77 | The leader, 0.8 cores |
+| Grant 30,000 | 24 | 43 | 48 | |
+| Attach and write all at once | 6.3 | 8.3 | 9.7 | |
+| Leader failover | | | 22.7 | The new leader's thread: TLS handshakes, then full reports |
+| Shed 30% | | | 16.9 | |
+
+| What broke first | Change |
+| --- | --- |
+| Five elections without a fault. Those at the start refused 10,241 creations. | [term-renewal.md](term-renewal.md) |
+| etcd used 2.8 to 5.5 cores, for 1,200 commits of volume states a second | [metadata-batching.md](metadata-batching.md) |
+| The leader used 0.7 to 0.9 cores and 900 MiB; `status` took 21 s | [leader-at-scale.md](leader-at-scale.md) |
+| The policy took the slow network for busy disks, woke the second homes of 4,785 volumes, and powered no server off | Only delays at the disks count |
+| A request took 31 TCP segments, the tunnel's included. Each manager's node sent appends to 38 others, and 2% of the volumes logged on their manager's node. | Not changed; see below |
