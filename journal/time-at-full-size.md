@@ -84,3 +84,6 @@ time for a request. The slowest clients were on the machines with the most stole
 | The leader used 0.7 to 0.9 cores and 900 MiB; `status` took 21 s | [leader-at-scale.md](leader-at-scale.md) |
 | The policy took the slow network for busy disks, woke the second homes of 4,785 volumes, and powered no server off | Only delays at the disks count |
 | A request took 31 TCP segments, the tunnel's included. Each manager's node sent appends to 38 others, and 2% of the volumes logged on their manager's node. | Not changed; see below |
+
+A second run asks whether those changes remove the elections and bring etcd, the leader and its failover to their targets, and whether the
+avoidance of slow nodes is stable on machines with uneven stolen time. None of the four appeared on one host.
