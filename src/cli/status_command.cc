@@ -11,16 +11,6 @@ namespace {
 Result<> ShowStatus(const ClientOptions& options) {
   const size_t limit = options.should_print_json ? ClientOptions::kPageSize : kMaxStatusRowCount;
   const std::string target = fmt::format("/v1/status?volume_limit={}", limit);
-  // The summary of a large cluster shows no counter that is worth waiting for its slowest node.
-  if (!options.should_print_json) {
-    SPINDOWN_ASSIGN_OR_RETURN(const ApiJson cached,
-                              options.Call({.target = target + "&cached=true"}));
-    if (cached.at("nodes").size() > kMaxStatusRowCount &&
-        cached.at("volume_summary").at("count") > kMaxStatusRowCount) {
-      options.Print(cached, PrintStatus);
-      return {};
-    }
-  }
   SPINDOWN_ASSIGN_OR_RETURN(ApiJson status, options.Call({.target = target}));
   if (options.should_print_json && status.at("volumes").size() == limit) {
     SPINDOWN_ASSIGN_OR_RETURN(ApiJson list,

@@ -61,10 +61,9 @@ class EventLoop::Reactor final : public Clock {
     if (wakeup_time_ && timers_.GetNextDeadline() >= *wakeup_time_) return;
     wakeup_time_ = timers_.GetNextDeadline();
     // A value of 0 would disarm the timer. The call also ends its readability.
-    const Duration time = std::max<Duration>(wakeup_time_->time_since_epoch(), 1ns);
+    const Duration time = std::max<Duration>(*wakeup_time_ - GetTime(), 1ns);
     const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s) / 1ns}};
-    SPINDOWN_CHECK(timerfd_settime(wakeup_timer_.value(), TFD_TIMER_ABSTIME, &setting, nullptr) ==
-                   0);
+    SPINDOWN_CHECK(timerfd_settime(wakeup_timer_.value(), /*flags=*/0, &setting, nullptr) == 0);
   }
 
   Task<> WatchWakeupTimer() {
