@@ -115,12 +115,8 @@ void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) 
 
 void ManagerFixture::StartManager(std::vector<StreamProgress> open_streams) {
   const Epoch epoch = ++directive_.epoch;
-  const EpochRecord record{record_.id,
-                           epoch,
-                           manager_node_,
-                           epoch,
-                           GetManagerAddress(epoch),
-                           std::move(open_streams)};
+  const EpochRecord record{
+      record_.id, epoch, manager_node_, epoch, GetManagerAddress(epoch), std::move(open_streams)};
   const EpochPageRecord page{.epochs = std::vector(record_.id + 1, epoch)};
   ASSERT_TRUE(
       metadata_.Commit({.puts = {{MakeKey<EpochRecord>(record_.id), EncodeRecord(record)},
