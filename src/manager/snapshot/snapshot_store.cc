@@ -22,8 +22,9 @@ void AddLoggedWrites(const Run& run, const AllocationMap& allocation, SlotTable&
   if (run.is_internal()) return;
   Version preserved_version;
   for (const Home& home : run.homes()) {
-    if (home.HasData() && !home.IsLegacy())
+    if (home.HasData() && !home.IsLegacy()) {
       preserved_version = std::max(preserved_version, home.watermark);
+    }
   }
   run.VisitLiveEntries(run.range(), [&](const Redirect& entry) {
     if (entry.version > preserved_version) {
