@@ -37,13 +37,6 @@ class DamagedSourceTest : public ManagerFixture {
     StoreRecord();
   }
 
-  bool HasStoredSector(NodeId node, char byte) {
-    const SparseContents& contents = GetStorage(node).GetContents("disk00.homes");
-    return std::ranges::any_of(contents.ListStoredRanges(), [&](ByteRange range) {
-      return contents.Read(range).ToString().contains(std::string(kSectorSize, byte));
-    });
-  }
-
   // The only intact copy of the unit at kUnitSize is then on the failed node 2.
   void FailNodeAfterCorruption() {
     StartWithData(kRunSize, 2 * kMiB);

@@ -50,6 +50,13 @@ auto* FindTarget(auto& run, DiskId disk) {
   return home == run.homes().end() ? nullptr : &*home;
 }
 
+// True if a placeholder on the disk of `target` has not been moved, and so can occupy its space.
+bool HasOlderPlaceholder(const Run& run, const Home& target) {
+  return std::ranges::any_of(run.homes(), [&](const Home& home) {
+    return !home.HasData() && home.disk == target.disk && home.id < target.id;
+  });
+}
+
 // Afterwards the home is removed, or has no writer until the caller suspends.
 Task<> AwaitIdleHome(Clock& clock, Run& run, HomeId home_id) {
   Home* home = run.FindHome(home_id);
@@ -366,6 +373,12 @@ Task<Result<>> HomeReconciler::AddAndFillHome(size_t run_index, DiskStatus& targ
 
 Task<Result<>> HomeReconciler::FillHome(size_t run_index, DiskId disk) {
   Run& run = runs_[run_index];
+  // An earlier manager can have stopped between the two commits of AddHome.
+  if (const Home* const target = FindTarget(run, disk);
+      target != nullptr && HasOlderPlaceholder(run, *target) &&
+      MovePlaceholders(run_index, *target->status)) {
+    co_await committer_.Commit();
+  }
   Result<> status;
   for (uint64_t offset = run.range().offset; status && run.FindReadableHome(disk) == nullptr;) {
     Home* const home = FindTarget(run, disk);

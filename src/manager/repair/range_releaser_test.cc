@@ -160,7 +160,7 @@ TEST_F(RangeReleaserTest, ReturningHomeIsOverwrittenOnlyOnceASecondJournalHasIts
   FailOver();
   StartNode(2);
   world_.RunFor(2min);
-  EXPECT_EQ(CountAccesses(2, IoPriority::kUrgentReclaim), 0);
+  EXPECT_FALSE(HasStoredSector(2, 'b'));
   EXPECT_FALSE(IsReadable(2));
   is_journal_available = true;
   EXPECT_TRUE(WaitUntil([&] { return IsReadable(2); }));

@@ -213,5 +213,36 @@ TEST_F(UnverifiedCopyTest, FailedChecksumCountsBeforeItsRepairStarts) {
   EXPECT_EQ(GetReport().intact_home_count, 1);
 }
 
+// Each disk has space for one home of the only run.
+class FullDiskTest : public ManagerFixture {
+ protected:
+  void SetUp() override {
+    config_.disk.capacity = kGiB;
+    record_.size = 640 * kMiB;
+    record_.runs = {{{0, record_.size}, {{1, 0}, {2, 0}}}};
+    StartCluster();
+    Write(kBlock, 'a');
+    ReclaimEverything();
+  }
+};
+
+TEST_F(FullDiskTest, RolledBackHomeIsUnlistedAfterAFailoverThatFollowsTheAdditionOfItsTarget) {
+  const HomeId old_id = GetStoredHome(2).id;
+  const VirtualStorage::Snapshot files = GetStorage(2).TakeSnapshot();
+  Write(kBlock, 'b');
+  ReclaimEverything();
+  for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kLazy;
+  KillNode(2);
+  GetStorage(2).RestoreSnapshot(files);
+  StartNode(2);
+  ASSERT_TRUE(world_.RunUntil([&] { return GetStoredState().runs[0].homes.size() == 3; }));
+  FailOver();
+  // A node frees the space of a home once it is unlisted. The fixture's nodes collect no garbage.
+  EXPECT_TRUE(WaitUntil([&] {
+    return std::ranges::count(GetStoredState().runs[0].homes, old_id, &HomeRecord::id) == 0;
+  }));
+  EXPECT_EQ(GetStoredState().runs[0].homes.size(), 3);
+}
+
 }  // namespace
 }  // namespace spindown::manager

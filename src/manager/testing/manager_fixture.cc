@@ -95,6 +95,13 @@ uint64_t ManagerFixture::CountAccesses(NodeId node, IoPriority priority) {
   return GetDisk(node).GetStatistics().access_counts[std::to_underlying(priority)];
 }
 
+bool ManagerFixture::HasStoredSector(NodeId node, char byte) {
+  const SparseContents& contents = GetStorage(node).GetContents("disk00.homes");
+  return std::ranges::any_of(contents.ListStoredRanges(), [&](ByteRange range) {
+    return contents.Read(range).ToString().contains(std::string(kSectorSize, byte));
+  });
+}
+
 void ManagerFixture::CorruptSector(NodeId node, char byte, size_t sector_index) {
   VirtualStorage& storage = GetStorage(node);
   const std::string sector(kSectorSize, byte);

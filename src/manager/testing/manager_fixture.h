@@ -49,6 +49,8 @@ class ManagerFixture : public testing::Test {
     return servers_.at(node).view.disks[disk_index];
   }
   uint64_t CountAccesses(NodeId node, IoPriority priority);
+  // True if the home file of `node` has a sector that is filled with `byte`.
+  bool HasStoredSector(NodeId node, char byte);
   // Flips a bit in the `sector_index`th stored sector of `node` that is filled with `byte`.
   void CorruptSector(NodeId node, char byte, size_t sector_index = 0);
 
