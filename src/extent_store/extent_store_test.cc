@@ -155,6 +155,20 @@ TEST_F(ExtentStoreTest, RolledBackAndEmptyDisksAreStale) {
   EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 1)), ErrorCode::kStaleHome));
 }
 
+// A home that an earlier release has completed has no write stamp to reveal such a rollback.
+TEST_F(ExtentStoreTest, IncompleteHomeIsStaleForAReferenceToAReadableOne) {
+  HomeReference partial_home = MakeHome(1);
+  partial_home.is_partial = true;
+  WriteHomeRequest request = MakeWrite(partial_home, MakeSector('a'), 1);
+  ASSERT_TRUE(world_.RunToCompletion(Call(request)));
+  server_.emplace(*this);
+  EXPECT_TRUE(HasError(Read(MakeHome(1, 1, 1)), ErrorCode::kStaleHome));
+  request.sequence = ++sequence_;
+  request.completes_home = true;
+  ASSERT_TRUE(world_.RunToCompletion(Call(request)));
+  EXPECT_EQ(Read(MakeHome(1, 1, 1)), MakeSector('a'));
+}
+
 TEST_F(ExtentStoreTest, RollbackUnderACurrentTableIsDetected) {
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 1));
   SparseContents& file = storage_.GetContents("disk00.homes");
