@@ -1,6 +1,7 @@
 // A home that was erased, rolled back or not yet stored must not count as a copy.
 
 #include "manager/testing/manager_fixture.h"
+#include "metadata/records.h"
 
 namespace spindown::manager {
 namespace {
@@ -242,6 +243,33 @@ TEST_F(FullDiskTest, RolledBackHomeIsUnlistedAfterAFailoverThatFollowsTheAdditio
     return std::ranges::count(GetStoredState().runs[0].homes, old_id, &HomeRecord::id) == 0;
   }));
   EXPECT_EQ(GetStoredState().runs[0].homes.size(), 3);
+}
+
+TEST_F(FullDiskTest, RepairOfAnEarlierReleaseCompletes) {
+  KillNode(2);
+  GetView(2).may_return = true;
+  GetView(1).reclaim_mode = GetView(7).reclaim_mode = ReclaimMode::kEager;
+  config_.manager.max_map_entry_count = 4;
+  record_.runs[0].disks[1] = {7, 0};
+  StoreRecord();
+  Write(kBlock, 'b');
+  ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(2).IsPartial(); }));
+  KillManager();
+  VolumeState state = GetStoredState();
+  const Version base_watermark = GetStoredHome(2).watermark;
+  for (HomeRecord& home : state.runs[0].homes) {
+    home.held_ranges.reset();
+    if (home.disk.node == 2) home.bypassed_watermark = std::exchange(home.watermark, {UINT64_MAX});
+    if (home.disk.node == 7) home.replacement = {.base_watermark = base_watermark};
+  }
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  GetView(2).may_return = false;
+  StartManager();
+  WaitUntilServing();
+  ASSERT_EQ(Read(kBlock), "bbbbbbbb");
+  ASSERT_TRUE(WaitUntil([&] { return GetReport().intact_home_count == 2; }, 10min));
+  KillNode(1);
+  EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
 }  // namespace
