@@ -71,6 +71,18 @@ TEST_F(NodeServiceTest, FailedNodeThatPinsFillingLogsIsRepairedEarly) {
   EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
 }
 
+TEST_F(NodeServiceTest, FailedTargetWithoutPendingDataIsReplacedEarlyIfTheLogsFill) {
+  GetServer(2).Crash();
+  VolumeReport& report = GetServer(1).reports[volume];
+  report.home_disks = {{.disk = {2, 0}, .copy_bytes = kGiB}};
+  report.offloaded_bytes = kGiB;
+  world.RunFor(20s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 2));
+  report.backlog_fraction = 0.7;
+  world.RunFor(6s);
+  EXPECT_THAT(GetHomeNodes(), ElementsAre(1, 3));
+}
+
 TEST_F(NodeServiceTest, NodeThatIsOffIsNeitherDegradedNorRepaired) {
   script.off_nodes = {2};
   world.RunFor(2 * config.controller.repair_delay);
