@@ -239,20 +239,28 @@ bool MeetsRackConstraint(SimulationContext& context, VolumeId volume, uint64_t o
              });
 }
 
-std::string FindSingleRackData(SimulationContext& context) {
-  std::vector<NodeId> usable_nodes;
-  for (const auto& [id, node] : context.cluster.FindLeader()->observation().nodes) {
+UsableNodes ListUsableNodes(const ClusterObservation& cluster) {
+  UsableNodes nodes;
+  for (const auto& [id, node] : cluster.nodes) {
     for (uint32_t index = 0; index < node.disks.size(); ++index) {
       if (node.disks[index].state == DiskState::kFailed || IsDestroyed(node.record, index)) {
         continue;
       }
-      usable_nodes.push_back(id);
+      nodes.for_streams.push_back(id);
+      if (!IsLogDevice(node.record, index)) nodes.for_homes.push_back(id);
     }
   }
-  if (FindSharedRack(context, usable_nodes)) return {};
+  return nodes;
+}
+
+std::string FindSingleRackData(SimulationContext& context) {
+  const UsableNodes usable_nodes = ListUsableNodes(context.cluster.FindLeader()->observation());
+  if (FindSharedRack(context, usable_nodes.for_streams)) return {};
+  const bool can_separate_homes = !FindSharedRack(context, usable_nodes.for_homes);
   for (const VolumeState& state : context.ListMetadata<VolumeState>()) {
     for (const RunState& run : state.runs) {
-      if (const auto rack = FindSharedRack(context, ListDiskNodes(run.homes))) {
+      const auto rack = FindSharedRack(context, ListDiskNodes(run.homes));
+      if (rack && can_separate_homes) {
         return fmt::format("volume {}: the homes of a run are in rack {}", state.id, *rack);
       }
     }

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "fault_simulation/simulation_context.h"
 
@@ -68,8 +69,15 @@ class RackChecker {
 bool MeetsRackConstraint(SimulationContext& context, VolumeId volume, uint64_t offset,
                          std::span<const NodeId> nodes);
 
-// Describes a run or stream that is in one rack although another has a working disk. Empty if
-// there is none. Requires a leader.
+// Each list has a node once for each of its working devices that can store such data.
+struct UsableNodes {
+  std::vector<NodeId> for_homes;  // Omits log devices.
+  std::vector<NodeId> for_streams;
+};
+UsableNodes ListUsableNodes(const ClusterObservation& cluster);
+
+// Describes a run or stream that is in one rack although another has a working device that can
+// store it. Empty if there is none. Requires a leader.
 std::string FindSingleRackData(SimulationContext& context);
 
 }  // namespace spindown::fault_simulation
