@@ -95,7 +95,8 @@ def build_qemu_command(work_directory: Path, command: str, link: str | None) -> 
         network += ["-netdev", f"stream,id=link,addr.type=unix,{link}"]
         network += ["-device", "virtio-net-pci,netdev=link,romfile="]
     return [
-        *"qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 3G -nodefaults -no-reboot".split(),
+        # The kernel has crashed with corrupt flags directly after an emulated cmpxchg16b.
+        *"qemu-system-x86_64 -accel tcg -cpu max,-cx16 -smp 4 -m 3G -nodefaults -no-reboot".split(),
         *(*network, "-display", "none", "-serial", "stdio"),
         *("-kernel", str(kernel), "-initrd", str(build_initramfs(work_directory, command))),
         *("-append", f"console=ttyS0 loglevel=1 panic=-1 mitigations=off {GUEST_MARKER}"),
