@@ -2,7 +2,7 @@
 
 ## Problem
 
-With 600 nodes and 30,000 volumes, the first full-size run of 0.4.0 had five elections without a fault, and no run on one host had shown one.
+With 600 nodes and 30,000 volumes, the first full-size run of 0.4.0 had six elections without a fault, and no run on one host had shown one.
 A standby takes over after a second without a renewal or an answer to its probe, and both came from the leader's event loop.
 
 | Stall | Length | Evidence |
@@ -11,7 +11,7 @@ A standby takes over after a second without a renewal or an answer to its probe,
 | `status` makes all nodes send a full report at once | Over 1 s | The term ended 2 s after the command began, which then took 21 s |
 | The load starts | Over 1 s | Cause not profiled |
 
-Each stall of the first kind deposed the new leader in turn, until the backoff against short terms let one survive. One election thus became three,
+Each stall of the first kind deposed the new leader in turn, until the backoff against short terms let one survive. One election thus became two,
 and commands failed for 17 s. The earlier runs missed it because a cluster on one host has no TLS by default.
 
 ## Options
@@ -29,6 +29,8 @@ late, and for at most five election timeouts, so a hung leader is replaced after
 The loop's own view of its term is unchanged, so a leader still powers nothing off right after a stall.
 
 The fault simulation has no such thread. To it, the thread's commit equals a renewal whose response was lost, which seeds already cover.
+
+In the [second full-size run](time-at-full-size.md#second-run) it covered two stalls of 1 s, and no election happened without a fault.
 
 ## Handshakes
 

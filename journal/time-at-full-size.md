@@ -79,10 +79,10 @@ time for a request. The slowest clients were on the machines with the most stole
 
 | What broke first | Change |
 | --- | --- |
-| Five elections without a fault. Those at the start refused 10,241 creations. | [term-renewal.md](term-renewal.md) |
+| Six elections without a fault. Those at the start refused 10,241 creations. | [term-renewal.md](term-renewal.md) |
 | etcd used 2.8 to 5.5 cores, for 1,200 commits of volume states a second | [metadata-batching.md](metadata-batching.md) |
 | The leader used 0.7 to 0.9 cores and 900 MiB; `status` took 21 s | [leader-at-scale.md](leader-at-scale.md) |
-| The policy took the slow network for busy disks, woke the second homes of 4,785 volumes, and powered no server off | Only delays at the disks count |
+| The policy took the slow network for busy disks, and woke second homes for 883 volumes | Only delays at the disks count |
 | A request took 31 TCP segments, the tunnel's included. Each manager's node sent appends to 38 others, and 2% of the volumes logged on their manager's node. | Not changed |
 
 A second run asks whether those changes remove the elections and bring etcd, the leader and its failover to their targets, and whether the
@@ -96,7 +96,7 @@ The build was `-O2` without link-time optimization. The network was somewhat bet
 
 | | First run | Second run | Target |
 | --- | --- | --- | --- |
-| Elections without a fault | 5 | 0. The renewal thread covered two stalls of 1 s. | 0 |
+| Elections without a fault | 6 | 0. The renewal thread covered two stalls of 1 s. | 0 |
 | Failovers beyond the lost machine's | 0 | 0 | 0 |
 | Creations/s | 257 | 271 | 200 |
 | All clients attach and write, s | 9.7 | 7.4 | 60 |
@@ -109,7 +109,7 @@ The build was `-O2` without link-time optimization. The network was somewhat bet
 | Read p50 and write p50, over the limit, in that time | 1.67; 2.22 | 1.48; 1.91 | 1.75; 2 |
 | Read p99 and write p99 from the send, over the limit | Not recorded | 1.7; 2.0 | 2 |
 | The same from the scheduled time | 167; 125 | 3.8; 3.9 | 2 |
-| Volumes whose second homes were woken | 883 | 13 | |
+| Volumes whose second homes were woken | 883 | 14 | |
 
 | Mean, ms; seconds 120 to 240 | Total | Hop to the manager | Hop to the logs or home | Barrier, beyond the read | Disks | Overlapping writes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -120,7 +120,7 @@ The build was `-O2` without link-time optimization. The network was somewhat bet
 | --- | --- | --- | --- | --- |
 | Create | 46 | 99 | 111 | The rate falls from 330 to 230 a second as the count grows |
 | Attach and write | 4.2 | 6.0 | 7.4 | Not examined |
-| Shed, until a server is off | 10 | 14 | 81 | Six servers began to drain only after 70 s. Which rule held them was not determined; the avoidance of slow nodes is new, and was at its bound. |
+| Shed, until a server is off | 8 | 11 | 81 | The last three began to drain only after 70 s. Which rule held them was not determined; the avoidance of slow nodes is new, and was at its bound. |
 
 What stands in the way:
 
@@ -128,7 +128,7 @@ What stands in the way:
   A log member on the manager's node would remove a third of the messages, but needs an active log on every serving server.
 - **The tail from the scheduled time is the queue of the busiest clients**, as in the first run. It needs a mean latency under about 10 ms, which this network does not allow.
 - **etcd now commits only 60 volume states a second**, but serves 500 requests and 120 proposals a second, at 4 ms of CPU time each. The polling of 700 processes must go through the leader's heartbeats.
-- **The avoidance of slow nodes was at its bound of 30 within seconds**, and caused 8,000 handovers, of which 1,200 followed the election, because a new leader starts without its marks.
+- **The avoidance of slow nodes was at its bound of 30 within seconds**, and caused most of 6,800 handovers, of which 1,200 followed the election, because a new leader starts without its marks.
   Nodes on the machines with the most stolen time did lose nearly all their work. Its net effect was not isolated.
 - Under the cap, one server booted twice within 100 s for a scheduled reclaim.
 - No server was powered off before the cap, within 12 minutes of the cluster's start. The runs say nothing about energy.
