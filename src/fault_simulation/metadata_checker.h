@@ -22,7 +22,7 @@ class MetadataChecker {
   void CheckEpoch(const EpochRecord& previous, const EpochRecord& current);
   void CheckVolumeState(const VolumeState& previous, const VolumeState& current);
   // Maintains `erased_homes` of the context.
-  void RecordHomeStates(VolumeId volume, const RunState& run);
+  void RecordHomeStates(VolumeId volume, const RunState& run, bool is_restored);
   void CheckRun(const VolumeState& previous_state, size_t run_index, const RunState& run);
   void CheckStream(const VolumeState& previous_state, const StreamRecord& stream);
   void Require(bool condition, VolumeId volume, std::string_view invariant);
