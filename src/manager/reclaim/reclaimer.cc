@@ -95,8 +95,9 @@ void Reclaimer::AdvanceLazyVersion() {
 }
 
 bool Reclaimer::StartDueWorkers() {
-  bool needs_polling = false;
   const TimePoint now = volume_.clock().GetTime();
+  std::erase_if(repair_retry_times_, [&](const auto& entry) { return now >= entry.second; });
+  bool needs_polling = !repair_retry_times_.empty();
   for (const Run& run : runs_) {
     for (const Home& home : run.homes()) {
       needs_polling |=
@@ -158,10 +159,17 @@ bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
           volume_.model_clock().GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
 }
 
+bool Reclaimer::IsStepDue(UpdateStep step, const Run& run, const Home& home) const {
+  if (step == UpdateStep::kPass) return IsPassDue(run, home);
+  return (step == UpdateStep::kRepair ? IsRepairDue(home) : IsScanDue(run, home)) &&
+         !repair_retry_times_.contains(home.id);
+}
+
 bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
   return home.TakesReclaim() && !home.has_writer && !home.is_reserved &&
          home.status->IsAvailable() &&
-         (IsPassDue(run, home) || IsRepairDue(home) || IsScanDue(run, home)) &&
+         std::ranges::any_of(kUpdateSteps,
+                             [&](UpdateStep step) { return IsStepDue(step, run, home); }) &&
          volume_.clock().GetTime() >= home.retry_time;
 }
 
@@ -288,16 +296,22 @@ void Reclaimer::AdjustPassSize(const Home& home, uint64_t entry_count, Duration 
 
 Task<> Reclaimer::UpdateHome(Run& run, HomeId home_id) {
   // The home stays listed, because this suspends only while the home has a writer.
-  bool has_failed = false;
-  for (const UpdateStep step : {UpdateStep::kRepair, UpdateStep::kPass, UpdateStep::kScan}) {
+  bool has_pass_failed = false;
+  bool has_repair_failed = false;
+  for (const UpdateStep step : kUpdateSteps) {
     Home& home = *run.FindHome(home_id);
     if (!home.TakesReclaim() || home.is_reserved || !home.status->IsAvailable()) break;
-    if (!co_await RunUpdateStep(step, run, home)) has_failed = true;
+    if (!IsStepDue(step, run, home)) continue;
+    if (!co_await RunUpdateStep(step, run, home)) {
+      (step == UpdateStep::kPass ? has_pass_failed : has_repair_failed) = true;
+    }
   }
   Home& home = *run.FindHome(home_id);
-  if (has_failed) {
+  if (has_pass_failed || has_repair_failed) {
     volume_.RecordProbe("manager.reclaim_failed");
-    home.retry_time = volume_.clock().GetTime() + kRetryDelay;
+    const TimePoint retry_time = volume_.clock().GetTime() + kRetryDelay;
+    if (has_pass_failed) home.retry_time = retry_time;
+    if (has_repair_failed) repair_retry_times_[home_id] = retry_time;
   } else {
     CommitProgress(*home.status);
   }
@@ -309,9 +323,9 @@ Task<Result<>> Reclaimer::RunUpdateStep(UpdateStep step, Run& run, Home& home) {
   Result<> result;
   if (step == UpdateStep::kRepair) {
     result = co_await RepairReportedRanges(volume_, committer_.stored_state(), writer);
-  } else if (step == UpdateStep::kPass && IsPassDue(run, home)) {
+  } else if (step == UpdateStep::kPass) {
     result = co_await RunPass(run, writer);
-  } else if (step == UpdateStep::kScan && IsScanDue(run, home)) {
+  } else {
     result = co_await ScanNextRange(volume_, run, writer);
   }
   if (!HasError(result, ErrorCode::kCorrupt) ||

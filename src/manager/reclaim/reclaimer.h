@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <vector>
@@ -37,6 +38,8 @@ class Reclaimer {
 
  private:
   enum class UpdateStep : uint8_t { kRepair, kPass, kScan };
+  static constexpr std::array kUpdateSteps{UpdateStep::kRepair, UpdateStep::kPass,
+                                           UpdateStep::kScan};
   // A home has all entries below `end_offset` that have a version up to `version`.
   struct WrittenPrefix {
     uint64_t end_offset = 0;
@@ -73,6 +76,7 @@ class Reclaimer {
   Duration GetEagerBatchAge(const DiskStatus& disk) const;
   bool IsUrgent(const Run& run, const Home& home) const;
   bool IsPassDue(const Run& run, const Home& home) const;
+  bool IsStepDue(UpdateStep step, const Run& run, const Home& home) const;
   bool HasDueWork(const Run& run, const Home& home) const;
 
   Task<> SweepDisk(const DiskStatus* disk, ScopedCount worker_count);
@@ -118,6 +122,9 @@ class Reclaimer {
   TimePoint prompt_commit_time_;                      // Model time.
   std::map<DiskId, uint64_t> max_pass_entry_counts_;  // Of the disks on which a pass was slow.
   std::map<HomeId, PassProgress> interrupted_passes_;
+  // Of the homes whose repair or scan has failed. Those fail for as long as the intact copies are
+  // unreachable, so they must not set Home::retry_time, which also delays the passes.
+  std::map<HomeId, TimePoint> repair_retry_times_;
   std::map<DiskId, uint32_t> worker_counts_;
   std::map<DiskId, uint32_t> queued_worker_counts_;  // Waiting for HostContext::reclaim_slots.
   TaskScope workers_;

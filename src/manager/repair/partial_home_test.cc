@@ -231,6 +231,19 @@ TEST_F(PartialHomeTest, PartialWritesToTheDamagedUnitDoNotPinTheLogs) {
   EXPECT_EQ(Read({kDamagedUnit.offset, 5 * kSectorSize}), "bfbfb");
 }
 
+TEST_F(PartialHomeTest, FailedRepairsOfTheDamagedUnitDoNotDelayReclaim) {
+  ASSERT_NO_FATAL_FAILURE(WriteMoreThanLogCapacity('e'));
+  const uint64_t failure_count = CountProbeHits("manager.reclaim_failed");
+  // A retry delay of 2 s would cover at least one of these writes.
+  for (const char byte : {'f', 'g', 'h', 'i', 'j', 'k', 'l', 'm'}) {
+    Write({2 * kMiB, kSectorSize}, byte);
+    EXPECT_TRUE(WaitUntil([&] { return GetReport().offloaded_bytes == 0; }, 1500ms)) << byte;
+  }
+  // The repair is still retried, with its own delay.
+  EXPECT_THAT(CountProbeHits("manager.reclaim_failed") - failure_count,
+              testing::AllOf(testing::Gt(0), testing::Lt(8)));
+}
+
 TEST_F(PartialHomeTest, ReadsAndCatchUpIgnoreTheOmittedSectorsOfATarget) {
   const ByteRange range{kDamagedUnit.offset, 3 * kSectorSize};
   Write({range.offset + kSectorSize, kSectorSize}, 'f');
