@@ -29,17 +29,17 @@ at the violation. A volume that has another home and two other logs must still s
 - **A slow disk that outlasts its cancelled task (1500218099).** Clearing that delay would hide a livelock of the product.
   A disk below the failure threshold must cost only time, so it stays slow.
 - **No range is declared lost (80842789).** An exemption for provisional marks trusted the product's own flag. The check is
-  that of `d4f34c0`, and [the product defers the mark](bug-false-loss-during-recovery.md).
+  that of `d4f34c0`, and [the product defers the mark](bugs/false-loss-during-recovery.md).
 - **A dropped source (81433243).** An exemption for a bypassed source hid a bypass that relied on the erased home. The check is
   that of `d4f34c0`, and the product confirms the remaining home before a bypass. An erasure between that confirmation and its
   commit could still be reported, although no product can prevent it.
 
 ## Added checks
 
-**Availability.** The checker of `5c1d3ff` is restored, with the one correction above. It found [another bug](bug-journal-replication-skips-peers.md).
+**Availability.** The checker of `5c1d3ff` is restored, with the one correction above. It found [another bug](bugs/journal-replication-skips-peers.md).
 
 **`status`.** It only reads, so it changes no execution. Before the fixes of `status` it failed a third of 300 seeds,
-and afterwards it found [three more cases](bug-status-counts-missing-copy.md). It has two parts, because a scan of the disks also
+and afterwards it found [three more cases](bugs/status-counts-missing-copy.md). It has two parts, because a scan of the disks also
 finds truncated records, which hide an erased home. It does not check damage to single sectors, failed disks or the rack counts.
 
 **Zeros.** One zeroing write could explain any number of reads, and an abandoned one excused every later loss of its sectors.
@@ -63,7 +63,7 @@ The last readable home must also be in `abandoned_homes`, and a consent ends wit
 The operator ends a cap for a later volume only if its home on the damaged machine is in fact defective.
 
 A second review by a model found that the consent of a failed or cancelled command remained. It now ends with the command,
-whatever the result, which required [a fix of the product](bug-failed-accept-loss-gives-up-homes.md). If a leader is killed
+whatever the result, which required [a fix of the product](bugs/failed-accept-loss-gives-up-homes.md). If a leader is killed
 in the milliseconds between storing a consent and its use, the checker reports that too, although the outcome is unknown.
 
 At `f53639d` the whole set ran, with seeds in order until one caught the patch. None of 3,000 caught `journal-only-on-manager`, which 18 had

@@ -64,7 +64,7 @@ once it is listed and has stored a write stamp. The first version added a new ho
 real processes that a repair can fill its target disk, so writes waited without end after the upgrade. That remains possible for a replacement with over about 16,000 valid ranges.
 
 **What failed.** The first 400 fault seeds had eight stalls: a copy that waited for a pass left the home reserved if that pass completed it.
-One of the next 1,000 found an older livelock, [bug-direct-preservation-deadline.md](bug-direct-preservation-deadline.md).
+One of the next 1,000 found an older livelock, [bugs/direct-preservation-deadline.md](bugs/direct-preservation-deadline.md).
 
 **Results.** Virtual time, four servers with one disk each, a volume of 100 GiB, `fail_disk,0` after 2 of 15 minutes, three seeds unless stated. The random load offers
 100 writes of 16 KiB a second to logs of 64 MiB, which is more than the repair can absorb.

@@ -68,11 +68,11 @@ The final fixes were not replayed on these seeds, whose executions have changed.
 
 | Seeds | Cause |
 | --- | --- |
-| 80503953 | [An old `accept-loss` gives up a home](bug-unapplied-accept-loss.md) |
-| 81321941, 1500100447 | [A catch-up selects an outdated replacement](bug-catch-up-selects-outdated-replacement.md) |
-| 1500040035, 1500222040; 67027462 at `94021d3` | [A stream opens on an ended boot](bug-stream-opens-on-ended-boot.md) |
-| 80842789 | [A false loss during a recovery](bug-false-loss-during-recovery.md) |
-| 81342936 | [A deposed leader aborts](bug-deposed-leader-aborts.md) |
+| 80503953 | [An old `accept-loss` gives up a home](bugs/unapplied-accept-loss.md) |
+| 81321941, 1500100447 | [A catch-up selects an outdated replacement](bugs/catch-up-selects-outdated-replacement.md) |
+| 1500040035, 1500222040; 67027462 at `94021d3` | [A stream opens on an ended boot](bugs/stream-opens-on-ended-boot.md) |
+| 80842789 | [A false loss during a recovery](bugs/false-loss-during-recovery.md) |
+| 81342936 | [A deposed leader aborts](bugs/deposed-leader-aborts.md) |
 | 1500218099 | Reads of a slow disk time out and are resent forever |
 | 16106066 at `5c1d3ff` | Journal replication bypasses the link monitor |
 | 65617763 at `fbfddc2` | Its lost logs are those of the revived volume above. No replay confirms that fix. |
@@ -84,23 +84,23 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 
 | Commit | Seeds | Cause |
 | --- | --- | --- |
-| `9e2bd77` | 103008054, 103009157 | [`status` counts an invalidated home](bug-status-counts-invalidated-home.md) |
-| | 103011668, 103020837, 103040362 | [`status` trusts an old report](bug-status-trusts-old-report.md) |
-| | 103007850, 103011549, 103013106, 103021917, 103034939 | [A preservation blocks its write](bug-preservation-blocks-its-write.md) |
-| | 103013715, 103040840 | [A restore loses a rack label](bug-restore-loses-rack-label.md) |
-| `679e0ca` | 104004468, 104013612, 104016104, 104031225, 104032149 | [A delayed write replaces its resend](bug-writer-opened-without-etcd-loses-resend.md). With that fix, 104016104 passes but diverges earlier. The others first differ at the delayed write. |
-| | 103119839, 103133150, 104018966 | [`status` forgets an unverified home](bug-status-forgets-unverified-home.md) |
-| | 103084732; 103083460 at `d8d1682` | [`status` misses an unreported stream](bug-status-misses-unreported-stream.md) |
-| | 103132247 | [A manager stays with a damaged home](bug-manager-stays-with-damaged-home.md) |
-| | 104003676 | [A full fallback pair](bug-full-fallback-pair.md) |
+| `9e2bd77` | 103008054, 103009157 | [`status` counts an invalidated home](bugs/status-counts-invalidated-home.md) |
+| | 103011668, 103020837, 103040362 | [`status` trusts an old report](bugs/status-trusts-old-report.md) |
+| | 103007850, 103011549, 103013106, 103021917, 103034939 | [A preservation blocks its write](bugs/preservation-blocks-its-write.md) |
+| | 103013715, 103040840 | [A restore loses a rack label](bugs/restore-loses-rack-label.md) |
+| `679e0ca` | 104004468, 104013612, 104016104, 104031225, 104032149 | [A delayed write replaces its resend](bugs/writer-opened-without-etcd-loses-resend.md). With that fix, 104016104 passes but diverges earlier. The others first differ at the delayed write. |
+| | 103119839, 103133150, 104018966 | [`status` forgets an unverified home](bugs/status-forgets-unverified-home.md) |
+| | 103084732; 103083460 at `d8d1682` | [`status` misses an unreported stream](bugs/status-misses-unreported-stream.md) |
+| | 103132247 | [A manager stays with a damaged home](bugs/manager-stays-with-damaged-home.md) |
+| | 104003676 | [A full fallback pair](bugs/full-fallback-pair.md) |
 | | 103135610, 104019652 | [The checker counts a disk in a stuck spin-up](checker-corrections.md) |
-| `7488553` | 104045911 | [`status` skips a new run](bug-status-skips-new-run.md) |
+| `7488553` | 104045911 | [`status` skips a new run](bugs/status-skips-new-run.md) |
 
 ## Open failures
 
-- Several seeds [miss a deadline](bug-seeds-miss-deadlines.md).
-- A recovery that stalls for a minute can still [store a provisional loss](bug-false-loss-during-recovery.md), which the
+- Several seeds [miss a deadline](bugs/seeds-miss-deadlines.md).
+- A recovery that stalls for a minute can still [store a provisional loss](bugs/false-loss-during-recovery.md), which the
   metadata checker rejects. No seed has shown that yet.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.
-- `status` can [miss a stream until its report arrives](bug-status-misses-unreported-stream.md).
+- `status` can [miss a stream until its report arrives](bugs/status-misses-unreported-stream.md).
 - Failures at `2a4cb28` and `8cc32c7`, and 103046551 at `9e2bd77`, were not replayed with the fixes above. Their messages are of the same kinds.

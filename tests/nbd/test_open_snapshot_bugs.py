@@ -1,4 +1,4 @@
-"""Documented behaviour that open snapshot bugs violate. See journal/bug-NAME.md for each NAME."""
+"""Documented behaviour that open snapshot bugs violate. See journal/bugs/NAME.md for each NAME."""
 
 import time
 
