@@ -13,3 +13,6 @@
 | An emergency misses a return of power in the first 260 s of a term, and lasts until `power restore` or its hold time (`FaultyBmcTest.ReturnOfPowerSoonAfterALeaderChangeEndsAnEmergency`) | [`completed_boots`](emergency-misses-power-return.md) covers the nodes that had sent a heartbeat to the leader that began the emergency | For another node, the previous leader may have commanded the boot. Counting it would boot the cluster on battery |
 
 An emergency that every controller forgets is now declared again by [its renewal](../emergency-lease.md).
+
+Fault seed 120020022 shows a delayed reset. The leader is paused with a `ForceOff` in flight, a successor boots that server again, and the command arrives
+at the instant at which the first one resumes, 14 s later. `test_seed_of_a_known_issue_passes` is expected to fail on it.

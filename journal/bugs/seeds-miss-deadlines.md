@@ -22,5 +22,4 @@ In the third, the volume keeps committing records and replacing streams, while t
 
 **Fix.** Open; none was tried.
 
-**Test.** `test_volumes_serve_within_their_deadline` is expected to fail. A change of the product can change the execution of these seeds
-without fixing anything.
+**Test.** None. Later changes altered the executions of those three seeds too, which shows no fix, and no further new seed has missed a deadline. They are in `regression_seeds.txt`.

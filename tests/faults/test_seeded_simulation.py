@@ -56,20 +56,29 @@ def test_seeds_that_have_failed_pass():
         list(executor.map(lambda seed: simulate_seeds(seed, 1), REGRESSION_SEEDS))
 
 
-class LivenessViolation(Exception):
+class KnownViolation(Exception):
     """Distinguishes the expected failure from another violation."""
 
 
-# Not strict: any change of the product alters these executions, so a pass shows no fix.
-@pytest.mark.xfail(strict=False, raises=LivenessViolation, reason="seeds-miss-deadlines")
+def mark_known_issue(name):
+    return pytest.mark.xfail(strict=True, raises=KnownViolation, reason=name)
+
+
+# A change of the product can alter these executions without a fix. Then move the seed to
+# regression_seeds.txt, and keep the known issue.
 @pytest.mark.parametrize(
     "seed, message",
-    [(110005153, "availability:"), (110028962, "availability:"), (110020475, "convergence:")],
+    [
+        pytest.param(120011142, "plan:", marks=mark_known_issue("incremental-plan-differs")),
+        pytest.param(
+            120020022, "P3: the controller forced", marks=mark_known_issue("power-limits")
+        ),
+    ],
 )
-def test_volumes_serve_within_their_deadline(seed, message):
+def test_seed_of_a_known_issue_passes(seed, message):
     result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
     if f"seed {seed}: {message}" in result.stderr:
-        raise LivenessViolation(result.stderr)
+        raise KnownViolation(result.stderr)
     assert result.returncode == 0, result.stderr
 
 
