@@ -45,7 +45,24 @@ With this and [the new event loop](cpu-time-of-a-request.md), three alternating 
 
 In a second series, writes at depth 1 were level in two rounds (2,254 to 2,528 against 2,290 to 2,578), and slower in a third on a contended host (1,618 and 1,706 against 1,860 and 2,333).
 
-**Such a manager also keeps the barrier,** if no disk of its node seeks. That restores the messages of `b278678` for the reads at depth 1: 6.8 packets in both, on a loaded host. **Its rate on an idle machine was not measured.**
+**Such a manager also keeps the barrier,** if no disk of its node seeks. That restores the messages of `b278678` for the reads at depth 1: 6.8 packets in both, on a loaded host.
 Switching the barrier inside one cluster on a loaded host showed no difference at depth 1, and 5 to 10% for the manager's barrier at depth 32, within the spread.
 
 Vitastor was not run again, so the geometric mean against it is unknown. Its large writes still put half as many bytes on the device.
+
+## The final build
+
+Three alternating runs of 3 s on an idle machine, median and range. **Restoring the packet count did not restore the reads at depth 1**, so that diagnosis was at best incomplete.
+The mixed load again includes the first reclaim pass; it was not repeated with a longer window.
+
+| 4 KiB | `b278678` | Now | Ratio |
+| --- | --- | --- | --- |
+| Read, depth 1 | 6,926 (6,314-7,563) | 5,225 (5,180-5,291) | **0.75** |
+| Read, depth 32 | 57,690 (57,362-63,796) | 61,659 (61,325-63,660) | 1.07 |
+| Write, depth 1 | 2,322 (2,263-2,646) | 2,208 (2,080-2,283) | 0.95 |
+| Write, depth 32 | 21,039 (19,454-23,177) | 24,055 (20,452-24,294) | 1.14 |
+| 16 volumes, read | 151,107 (134,314-198,098) | 187,477 (181,838-190,579) | 1.24 |
+| 16 volumes, write | 49,211 (45,390-56,478) | 46,230 (39,939-47,815) | 0.94 |
+| 16 volumes, mixed | 85,897 (79,868-91,777) | 53,946 (50,625-59,925) | **0.63** |
+
+The four loads of 1 MiB had ratios of 0.94 to 1.10.

@@ -22,4 +22,7 @@ In the third, the volume keeps committing records and replacing streams, while t
 
 **Fix.** Open; none was tried.
 
-**Test.** None. Later changes altered the executions of those three seeds too, which shows no fix, and no further new seed has missed a deadline. They are in `regression_seeds.txt`.
+Later changes altered the executions of those three seeds too, and they are in `regression_seeds.txt`. Now 124001494 fails, in which a recovery waits for a node and a failed disk, and 124024586,
+in which writes wait for log space. Their traces were not read.
+
+**Test.** `test_seed_of_a_known_issue_passes` is expected to fail.
