@@ -2,7 +2,7 @@
 
 **Finder.** The fault simulation, seed 124005173: 1 of 70,000 new seeds. Not run on real processes, nor on earlier releases, which have the same direct writes.
 
-**Symptom.** Reads of a snapshot fail with an error, within the fault model. The volume's own data is not affected, and no read was wrong.
+**Symptom.** Reads of a snapshot fail or return wrong data, within the fault model. The volume's own data is not affected.
 
 | Seconds | Event |
 | --- | --- |
@@ -16,15 +16,16 @@
 | 153.2 | With the check of lost ranges disabled, a read of the snapshot `cut4` fails on that slot |
 
 **Cause.** A log of the slot allocations gave the first three rows; the rest is by reading. When a cut is abandoned, `SlotTable` frees its slots in memory and writes nothing, because no
-snapshot uses their entries. But `CutTable::BeginCut` takes the last version, so a later cut can have the same one. The stored entry is then valid again for the next manager that
+snapshot uses their entries. But `CutTable::BeginCut` took the last version, so a later cut can have the same one. The stored entry is then valid again for the next manager that
 loads the table, while the present one reuses its slot.
 
-**The seed shows the milder effect.** If the slot's write completes, logged or direct, and the manager fails before the new entry commits, the snapshot should return
-another unit's data without an error. A deleted snapshot that is followed by one of the same version should have the same effect. Neither was reproduced.
+**The seed shows the milder effect.** If the slot's write completes and the manager fails before the new entry commits, the snapshot returns
+another unit's data without an error. The directed test reproduces that. Only a direct preservation leads there, because a logged one takes versions.
 
-**Fix.** Open. Either of these restores the invariant that a freed entry is never used again:
+**Fix.** A cut whose version has ceased to be a snapshot takes a new one. It needs no record: the cut waits until the old version has committed, and the
+new one then commits at once, like the first version of an epoch. The options that lost:
 
-- Each cut takes a new version. That needs a record without data, because `EndCut` and the proof of a snapshot wait for a committed version.
-- An entry whose version is the volume's last one stays allocated without a snapshot, also when the table is loaded. Its contents are exact for any cut of that version.
+- A new version for every cut changes the stored state of each idle volume for each of its daily snapshots.
+- Keeping the entries of the last version allocated needs the table loaded even without a snapshot, which wakes a disk.
 
-**Test.** `test_seed_of_a_known_issue_passes` is expected to fail.
+**Test.** `DirectWriterTest.EntryOfAnAbandonedCutDoesNotServeALaterSnapshot`, and the mutation `reuse-retired-version`.

@@ -69,11 +69,6 @@ def mark_known_issue(name):
 @pytest.mark.parametrize(
     "seed, message",
     [
-        pytest.param(
-            124005173,
-            "invariant of volume 1: no range is declared lost",
-            marks=mark_known_issue("torn-snapshot-slot"),
-        ),
         pytest.param(124001494, "availability:", marks=mark_known_issue("seeds-miss-deadlines")),
         pytest.param(124024586, "availability:", marks=mark_known_issue("seeds-miss-deadlines")),
         pytest.param(120011142, "plan:", marks=mark_known_issue("incremental-plan-differs")),

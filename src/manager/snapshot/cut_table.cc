@@ -27,6 +27,16 @@ void CutTable::DropResolvedCuts() {
   record_revision_ = volume_.record_revision();
 }
 
+bool CutTable::IsLastVersionRetired() const {
+  return write_path_.GetLastVersion() == last_cut_version_ && !runs_.HasSnapshot(last_cut_version_);
+}
+
+// A version without a record commits at once, so all earlier ones must have committed.
+bool CutTable::CanChooseVersion() const {
+  return !write_path_.HasPartlySentWrite() &&
+         (!IsLastVersionRetired() || runs_.committed_version() == last_cut_version_);
+}
+
 Task<Result<EmptyResponse>> CutTable::BeginCut(BeginCutRequest request) {
   // A duplicate must not begin a second hold, which could follow the end of another volume's.
   if (request.record_revision != record_revision_ || cuts_.size() >= kMaxCutCount ||
@@ -35,13 +45,18 @@ Task<Result<EmptyResponse>> CutTable::BeginCut(BeginCutRequest request) {
   }
   holding_cut_id_ = request.cut_id;
   timers_.Spawn(ReleaseWritesAfter(request.hold_timeout, request.cut_id));
-  while (holding_cut_id_ == request.cut_id && write_path_.HasPartlySentWrite()) {
+  while (holding_cut_id_ == request.cut_id && !CanChooseVersion()) {
     co_await volume_.clock().SleepFor(kPollInterval);
   }
   if (holding_cut_id_ != request.cut_id || !cuts_.contains(request.cut_id)) {
-    co_return MakeError(ErrorCode::kOutOfOrder, "a partly sent write has outlasted hold_timeout");
+    co_return MakeError(ErrorCode::kOutOfOrder, "an unfinished write has outlasted hold_timeout");
   }
-  cuts_[request.cut_id] = write_path_.GetLastVersion();
+  if (IsLastVersionRetired()) {
+    volume_.RecordProbe("snapshot.retired_version_skipped");
+    runs_.set_committed_version(write_path_.AllocateVersion());
+  }
+  last_cut_version_ = write_path_.GetLastVersion();
+  cuts_[request.cut_id] = last_cut_version_;
   apply_versions_();
   co_return EmptyResponse{};
 }

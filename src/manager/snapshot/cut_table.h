@@ -13,10 +13,12 @@
 namespace spindown::manager {
 
 // The cuts of one volume that the leader may still publish as snapshots; see BeginCutRequest.
+// A version that has ceased to be a snapshot never becomes one again, because SlotTable reuses the
+// slots of its entries without erasing those.
 class CutTable {
  public:
   // `apply_versions` is called when AppendVersions has gained a version.
-  CutTable(VolumeContext& volume, const RunTable& runs, StateCommitter& committer,
+  CutTable(VolumeContext& volume, RunTable& runs, StateCommitter& committer,
            AppendQueue& append_queue, WritePath& write_path, std::function<void()> apply_versions)
       : volume_(volume),
         runs_(runs),
@@ -36,12 +38,14 @@ class CutTable {
   void DropResolvedCuts();
 
  private:
+  bool IsLastVersionRetired() const;
+  bool CanChooseVersion() const;
   Task<> ReleaseWritesAfter(Duration timeout, uint64_t cut_id);
   // Returns true if that cut was holding the writes.
   bool ReleaseWrites(uint64_t cut_id);
 
   VolumeContext& volume_;
-  const RunTable& runs_;
+  RunTable& runs_;
   StateCommitter& committer_;
   AppendQueue& append_queue_;
   WritePath& write_path_;
@@ -49,6 +53,7 @@ class CutTable {
   std::map<uint64_t, std::optional<Version>> cuts_;  // By ID.
   Revision record_revision_ = 0;
   uint64_t holding_cut_id_ = 0;
+  Version last_cut_version_;
   TaskScope timers_;
 };
 

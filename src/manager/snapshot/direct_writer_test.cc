@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <cmath>
+
 #include "manager/testing/manager_fixture.h"
 #include "metadata/records.h"
 #include "rpc/log_messages.h"
@@ -52,13 +54,16 @@ class DirectWriterTest : public ManagerFixture {
         CallPeer(network, network.ResolvePeer(GetNodeAddress(node)), std::move(request), 1min));
   }
 
-  // Appends for another volume, until the log of `node` refuses a sector of `append_class`.
-  void FillLog(NodeId node, AppendClass append_class = AppendClass::kRecovery) {
+  // Appends for another volume, until the log of `node` refuses a sector of `append_class`, or
+  // exceeds `max_fill_fraction`.
+  void FillLog(NodeId node, AppendClass append_class = AppendClass::kRecovery,
+               double max_fill_fraction = INFINITY) {
     AppendLogRequest request{.append_class = append_class};
     for (uint64_t size = 256 * kKiB; size >= kSectorSize;) {
       request.records = {
           {Version::Make(1, request.first_index + 1), {0, size}, Payload::FromZeros(size)}};
       if (const auto response = CallAsOtherVolume(node, request)) {
+        if (response->fill_fraction > max_fill_fraction) return;
         ++request.first_index;
       } else {
         ASSERT_TRUE(HasError(response, ErrorCode::kNoSpace)) << response.error().message;
@@ -299,6 +304,49 @@ TEST_F(DirectWriterTest, RecoveryCompletesWithFullLogs) {
   EXPECT_GT(CountProbeHits("manager.recovery_reclaimed"), 0);
   EXPECT_EQ(Read({kRunSize - kUnitSize, 2 * kSectorSize}), "N0");
   FailOver();
+  ExpectSnapshot();
+}
+
+// A direct preservation takes no version, and neither does the write that waits for it.
+TEST_F(DirectWriterTest, EntryOfAnAbandonedCutDoesNotServeALaterSnapshot) {
+  const auto begin_cut = [&](uint64_t cut_id) {
+    return Call(BeginCutRequest{
+        .record_revision = directive_.record_revision, .cut_id = cut_id, .hold_timeout = 1min});
+  };
+  const auto end_cut = [&](uint64_t cut_id) {
+    return Call(EndCutRequest{.cut_id = cut_id}).value().version;
+  };
+  const auto count_preserved = [&] { return CountProbeHits("snapshot.unit_preserved_directly"); };
+  record_.snapshots.clear();
+  StoreRecord();
+  world_.RunFor(1s);
+  for (const NodeId node : {3, 4}) FillLog(node, AppendClass::kClient, 0.95);
+  Write({0, kSectorSize}, GetOldByte(0));
+
+  ASSERT_TRUE(begin_cut(1));
+  end_cut(1);
+  const auto write = Send(MakeWrite({0, kSectorSize}, 'N'));
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("snapshot.write_awaited_preservation") > 0; }));
+  ASSERT_TRUE(begin_cut(2));
+  ASSERT_TRUE(WaitUntil([&] { return count_preserved() == 1; }));
+  ASSERT_TRUE(Call(AttachVolumeRequest{.connection_number = 1}));
+  ASSERT_TRUE(HasError(world_.RunToCompletion(write), ErrorCode::kDetached));
+  StoreRecord();  // Abandons both cuts, which frees the first slot.
+  world_.RunFor(1s);
+  ASSERT_TRUE(begin_cut(3));
+  SetSnapshot(end_cut(3));
+
+  // The second unit gets the first slot, but its entry is not committed.
+  metadata_.SetFaults({.is_unavailable = true});
+  WriteVolumeRequest request = MakeWrite({kUnitSize, kSectorSize}, 'N');
+  request.connection_number = 1;
+  const auto unfinished_write = Send(request);
+  ASSERT_TRUE(WaitUntil([&] { return HasStoredSector(6, GetOldByte(1)); }));
+  world_.RunFor(1s);
+  KillManager();
+  metadata_.SetFaults({});
+  StartManager();
+  WaitUntilServing();
   ExpectSnapshot();
 }
 
