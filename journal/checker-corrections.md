@@ -5,6 +5,14 @@ changed since, and the corrections below were not replayed on them, so each rest
 
 ## Replaced checks
 
+**A log in a stuck spin-up (124001494).** The availability check is documented not to count such a log, but counted it as the reachable member of a stream.
+In that seed the other member was cut off, so no node could have recovered the volume.
+
+**Slots that are off (124024586).** The check allows three spin-ups, which that seed set to 1 s, while a slot needed 20 s. The volume waited for a log's slot and then
+for a home's. Raising the timeout of every seed with slots by 57 s was rejected. The extra time now accrues only while a disk is starting, up to that of three slots.
+
+**Unreported streams.** The status check skipped a volume while it waited for fresh reports. It now requires the copies that such a stream's running members give.
+
 **The last readable home (80125778, 80748770, 81330478, 1500006531).** Only `--destroyed` was allowed to take it, but
 `volume accept-loss` is documented to do so too. Accepting any home in `abandoned_homes` was rejected: that trusts the product's
 own record, and hides 80503953, where an old consent gave up a home ten boots later. The simulated operator now records the

@@ -22,7 +22,7 @@ In the third, the volume keeps committing records and replacing streams, while t
 
 **Fix.** Open; none was tried.
 
-Later changes altered the executions of those three seeds too, and they are in `regression_seeds.txt`. Now 124001494 fails, in which a recovery waits for a node and a failed disk, and 124024586,
-in which writes wait for log space. Their traces were not read.
+Later changes altered the executions of those three seeds too, and they are in `regression_seeds.txt`. 124001494 and 124024586 were
+[faults of the checker](../checker-corrections.md#replaced-checks), and probably 106028817 had the cause of the first.
 
-**Test.** `test_seed_of_a_known_issue_passes` is expected to fail.
+**Test.** No seed is known to fail now.

@@ -9,6 +9,7 @@ namespace {
 
 // Each broken link is found only once it is used, so a manager can move several times.
 constexpr Duration kDetectionTime = 30s;
+constexpr int kSpinUpCount = 3;
 
 }  // namespace
 
@@ -24,9 +25,16 @@ Task<> AvailabilityChecker::CheckVolumesDuringFault() {
   for (VolumeId volume = 1; volume <= context_.scenario.volumes.size(); ++volume) {
     clients.Spawn(VerifyVolume(volume));
   }
-  const TimePoint deadline = context_.clock.GetTime() + GetServiceTimeout();
-  while (!clients.empty() && context_.clock.GetTime() < deadline) {
+  const TimePoint start_time = context_.clock.GetTime();
+  const PowerCosts power =
+      ResolveDiskProfile(context_.cluster.config().disk).DescribeDevice().power;
+  const Duration max_slot_time = kSpinUpCount * (power.GetMaxWakeTime() - power.spin_up_time);
+  // A slot that is off needs longer than a spin-up. That counts only while a disk is starting.
+  Duration slot_time{};
+  while (!clients.empty() &&
+         context_.clock.GetTime() < start_time + GetServiceTimeout() + slot_time) {
     co_await context_.clock.SleepFor(1s);
+    if (slot_time < max_slot_time && IsAnyDiskStarting()) slot_time += 1s;
   }
   const Leader& leader = *co_await context_.cluster.WaitForLeader();
   for (const VolumeId volume : pending_volumes_) {
@@ -34,7 +42,7 @@ Task<> AvailabilityChecker::CheckVolumesDuringFault() {
     for (const auto& [node, boot_id] : initial_boot_ids_) {
       if (!CanServe(node, context_.GetMetadata<VolumeState>(volume))) continue;
       context_.ReportViolation("availability: volume {} has not served for {} s, but {} could [{}]",
-                               volume, GetServiceTimeout() / 1s, FormatNodeName(node),
+                               volume, (GetServiceTimeout() + slot_time) / 1s, FormatNodeName(node),
                                leader.observation().volumes.at(volume).report.blocked_reason);
     }
   }
@@ -103,7 +111,7 @@ void AvailabilityChecker::BreakRandomLinks() {
 Duration AvailabilityChecker::GetServiceTimeout() const {
   const Config& config = context_.cluster.config();
   return kDetectionTime + (2 * (config.node.shutdown_time + config.node.boot_time)) +
-         (3 * ResolveDiskProfile(config.disk).spin_up_time);
+         (kSpinUpCount * ResolveDiskProfile(config.disk).spin_up_time);
 }
 
 Task<> AvailabilityChecker::VerifyVolume(VolumeId volume) {
@@ -135,6 +143,20 @@ bool AvailabilityChecker::IsSpinUpStuck(DiskId disk) const {
   const DiskState state = context_.cluster.FindLeader()->cluster().GetDiskState(disk);
   return (state == DiskState::kSpinningUp || state == DiskState::kFailed) &&
          context_.cluster.GetServer(disk.node).GetDiskFault(disk.index).is_spin_up_stuck;
+}
+
+bool AvailabilityChecker::IsAnyDiskStarting() const {
+  const Leader* const leader = context_.cluster.FindLeader();
+  if (leader == nullptr) return false;
+  for (const auto& [id, node] : leader->observation().nodes) {
+    for (uint32_t index = 0; index < node.disks.size(); ++index) {
+      if (leader->cluster().GetDiskState({id, index}) == DiskState::kSpinningUp &&
+          !IsSpinUpStuck({id, index})) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 bool AvailabilityChecker::HasWritableLog(const NodeRecord& node) const {
@@ -171,7 +193,7 @@ bool AvailabilityChecker::CanServe(NodeId node, const VolumeState& volume) {
   };
   const auto has_sufficient_member = [&](const StreamRecord& stream) {
     return std::ranges::any_of(stream.members, [&](const StreamMember& member) {
-      return is_reachable(member.disk.node) &&
+      return is_reachable(member.disk.node) && !IsSpinUpStuck(member.disk) &&
              (stream.end_index ||
               context_.GetMetadata<NodeRecord>(member.disk.node).boot_id == member.boot_id);
     });

@@ -36,6 +36,7 @@ class AvailabilityChecker {
   // True if `node` can join, and has been on since the links broke.
   bool IsStable(NodeId node);
   bool IsSpinUpStuck(DiskId disk) const;
+  bool IsAnyDiskStarting() const;
   bool HasWritableLog(const NodeRecord& node) const;
   bool CanServe(NodeId node, const VolumeState& volume);
 

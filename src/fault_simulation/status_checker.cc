@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "controller/volumes/volume_status.h"
@@ -63,11 +64,11 @@ void StatusChecker::CheckCopyCounts() {
   if (reported == scanned_copies_ && now < next_scan_time_) return;
   next_scan_time_ = now + kScanInterval;
   scanned_copies_ = reported;
-  OmitOutdatedCounts(*leader, reported);
+  LowerOutdatedCounts(*leader, reported);
   durability_.CheckReportedCopies(reported);
 }
 
-void StatusChecker::OmitOutdatedCounts(Leader& leader, ReportedCopies& reported) {
+void StatusChecker::LowerOutdatedCounts(Leader& leader, ReportedCopies& reported) {
   const auto is_down = [&](const StreamMember& member) {
     return reported.down_nodes.contains(member.disk.node);
   };
@@ -82,10 +83,12 @@ void StatusChecker::OmitOutdatedCounts(Leader& leader, ReportedCopies& reported)
           std::ranges::none_of(volume.observation.report.stream_copies, is_same_pair) &&
           (refresh_ || !refreshed_streams_.contains({id, stream.id}))) {
         streams.emplace(id, stream.id);
+        const auto running_count =
+            static_cast<uint32_t>(std::ranges::count_if(stream.members, std::not_fn(is_down)));
+        reported.copy_counts.at(id) = std::min(reported.copy_counts.at(id), running_count);
       }
     }
   }
-  for (const auto& [id, stream_id] : streams) reported.copy_counts.erase(id);
   if (streams.empty() || refresh_) return;
   spdlog::info("the status checker requests reports for {} unreported streams", streams.size());
   refreshed_streams_.merge(streams);

@@ -31,8 +31,8 @@ class StatusChecker {
   bool HasRejoined(const NodeEntry& node) const;
   void CheckHomes(const ClusterState& cluster, const VolumeState& state,
                   const ReportedCopies& reported);
-  // Removes the counts of the volumes that must be refreshed first, and starts that refresh.
-  void OmitOutdatedCounts(Leader& leader, ReportedCopies& reported);
+  // Until a refresh, which it starts, a volume counts the running members of an unreported stream.
+  void LowerOutdatedCounts(Leader& leader, ReportedCopies& reported);
 
   SimulationContext& context_;
   DurabilityChecker& durability_;

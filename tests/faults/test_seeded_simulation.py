@@ -69,8 +69,6 @@ def mark_known_issue(name):
 @pytest.mark.parametrize(
     "seed, message",
     [
-        pytest.param(124001494, "availability:", marks=mark_known_issue("seeds-miss-deadlines")),
-        pytest.param(124024586, "availability:", marks=mark_known_issue("seeds-miss-deadlines")),
         pytest.param(120011142, "plan:", marks=mark_known_issue("incremental-plan-differs")),
         pytest.param(
             120020022, "P3: the controller forced", marks=mark_known_issue("power-limits")
