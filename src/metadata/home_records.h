@@ -32,10 +32,13 @@ struct HomeEntry {
   bool is_incomplete = false;  // See HomeReference::is_partial.
   Version store_version;       // The highest WriteHomeRequest::store_version.
   Version write_stamp;         // See HomeReference::minimum_write_stamp.
+  uint64_t chunk_size = 0;     // See HomeReference.
 
   HomeKey GetKey() const { return {volume, volume_nonce, id}; }
   // An upper bound for any values.
-  uint64_t GetMaxEncodedSize() const { return 156 + (24 * fragments.size()); }
+  uint64_t GetMaxEncodedSize() const {
+    return (chunk_size == 0 ? 156 : 168) + (24 * fragments.size());
+  }
 };
 
 // The sectors of a unit that its checksum omits, one bit for each.

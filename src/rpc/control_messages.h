@@ -100,6 +100,14 @@ struct SnapshotReport {
   std::vector<Version> unproven_snapshots;
 };
 
+// The manager of a thin volume asks for another RunPlacement::GetReservedSize().
+struct SpaceRequest {
+  uint32_t run_index = 0;
+  uint64_t min_size = 0;  // Waiting writes need this much.
+  uint64_t size = 0;      // At least `min_size`.
+  bool operator==(const SpaceRequest&) const = default;
+};
+
 struct VolumeReport {
   VolumeId volume = 0;
   Epoch epoch = 0;
@@ -140,6 +148,8 @@ struct VolumeReport {
   // Since NodeReport::base_sequence only the counters, the backlog and the progress of the streams
   // have changed. `homes` is then omitted.
   bool has_only_activity = false;
+  // Sorted by run. Each is valid only for `epoch` and `record_revision`.
+  std::vector<SpaceRequest> space_requests;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,

@@ -32,6 +32,8 @@ struct HomeReference {
   // A write with `is_partial` and a watermark durably sets the home's stamp to its epoch and
   // sequence. A lower stamp gives kStaleHome too.
   Version minimum_write_stamp;
+  // Nonzero: the home is thin. It maps a chunk of this size only while that has written units.
+  uint64_t chunk_size = 0;
 };
 
 // A home as its disk lists it.

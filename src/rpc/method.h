@@ -62,6 +62,11 @@ enum class Method : uint8_t {
   // To a node: rpc/term_messages.h.
   kGetLeaderTerm = 52,
 
+  // To a controller: rpc/sample_messages.h.
+  kAddSamples = 53,
+  kQuerySamples = 54,
+  kJoinSampleHistory = 55,
+
   // rpc/link_messages.h.
   kReportLinks = 56,
   kProbeLinks = 57,

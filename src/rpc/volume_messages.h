@@ -94,13 +94,35 @@ struct BarrierStream {
   std::array<BarrierMember, 2> members;
 };
 
+// Where a request has spent most of its time; see docs/volume-latency.md. Part of the wire format
+// and of the latency history: append new values.
+enum class DelayCause : uint8_t {
+  kManager,
+  kNetwork,
+  kFailover,
+  kOverlappingWrite,
+  kRateLimit,
+  kOwnQueue,
+  kDisk,
+  kSpinUp,
+  kBarrier,
+  kLogWrite,
+  kLogSpace,
+  kSnapshot,
+  kReservation,
+  kRetry,
+};
+
 struct ReadVolumeResponse {
   Payload data;
   Duration handling_time{};
   // 0: the manager has passed its read barrier. Otherwise it has not, and this `barrier_stream` of
   // the request was still open at its arrival.
   StreamId open_stream = 0;
-  std::optional<BarrierStream> proposed_stream;  // For the barriers of later reads in this epoch.
+  std::optional<BarrierStream> proposed_stream;   // For the barriers of later reads in this epoch.
+  DelayCause delay_cause = DelayCause::kManager;  // Of most of `handling_time`.
+  DiskId disk;                                    // The slowest source. Its node is 0 without one.
+  Duration disk_time{};                           // At that disk, with its queue.
   uint64_t GetDataSize() const { return data.size(); }
 };
 
@@ -122,6 +144,7 @@ struct ReadVolumeRequest {
 
 struct WriteVolumeResponse {
   Duration handling_time{};
+  DelayCause delay_cause = DelayCause::kManager;  // Of most of `handling_time`.
 };
 
 // Succeeds once the write is durable on two machines. kNoSpace is final: this manager refused the

@@ -18,6 +18,7 @@ struct ControllerConfig {
   uint32_t max_slow_percent = 5;
   bool allows_majority_cold_start = false;
   Duration min_plan_interval{};
+  uint64_t latency_history_size = 8 * kGiB;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitDuration("controller.failure_timeout_ms", failure_timeout, {100ms, 10min},
@@ -52,6 +53,9 @@ struct ControllerConfig {
     visitor.VisitDuration("controller.min_plan_interval_ms", min_plan_interval, {0s, 1min},
                           "Least time from one plan to the next. It saves processor time, and "
                           "delays every step of a boot, a shed or a failover.");
+    visitor.VisitSize("controller.latency_history_size", latency_history_size, {kMiB, kTiB},
+                      "Disk space in which each controller keeps the latency history of the "
+                      "volumes, for at most seven days.");
     visitor.VisitFlag(
         "controller.allow_majority_cold_start", allows_majority_cold_start,
         "Serve after one cold start although a whole rack is absent, or a minority of "

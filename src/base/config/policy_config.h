@@ -30,6 +30,9 @@ struct PolicyConfig {
   // Wider stripes need less spreading but keep more disks spinning. Raise it where new volumes are
   // busy at once. See journal/power-policy.md.
   uint32_t stripe_width = 1;
+  // Above 1, new volumes are thin, so more of them fit. Off because a write can then fail for lack
+  // of space. Raise it where volumes stay partly empty. See journal/thin-volumes.md.
+  double overcommit_ratio = 1;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("policy.name", name, kPolicyNames, "Power policy.");
@@ -70,6 +73,9 @@ struct PolicyConfig {
                       "Logs on disks without homes wherever the core servers have any.");
     visitor.VisitCount("policy.stripe_width", stripe_width, {1, 64},
                        "Disks of one server over which each copy of a new volume is striped.");
+    visitor.VisitNumber("policy.overcommit_ratio", overcommit_ratio, {1, 16},
+                        "Bound on the size of all volumes, relative to the capacity. Above 1, new "
+                        "volumes are thin: they reserve space as they are written.");
   }
 };
 
