@@ -79,7 +79,7 @@ def sample_host(
     threading.Thread(target=serve_echo, args=[(address, port)], daemon=True).start()
     cpu_seconds_by_process: dict[int, float] = {}
     counters = read_counters()
-    with open(output_path, "w", buffering=1) as output:
+    with open(output_path, "a", buffering=1) as output:
         while True:
             start_time = time.time()
             round_trips_ms = measure_round_trips_ms((peer_address, port))

@@ -38,7 +38,7 @@ def build_parser(description: str) -> argparse.ArgumentParser:
         help=f"hosts of etcd; the first {MAX_CONTROLLER_COUNT} also run a controller",
     )
     parser.add_argument("--hosts", required=True, nargs="+", help="hosts of the nodes")
-    parser.add_argument("--dir", required=True, type=Path, help="new directory for data and logs")
+    parser.add_argument("--dir", required=True, type=Path, help="directory for data and logs")
     parser.add_argument(
         "--credentials",
         required=True,
@@ -65,6 +65,7 @@ class Host:
         )
         self._options = options
         self._directory: Path = options.dir.resolve()
+        self._has_data = self._directory.exists()
 
     @contextmanager
     def run_daemons(self, settings: Mapping[str, object]) -> Iterator[None]:
@@ -73,10 +74,10 @@ class Host:
         setting_arguments = [f"--set={key}={value}" for key, value in settings.items()]
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with suppress(KeyboardInterrupt), ExitStack() as cleanups:
-            (self._directory / "bmc").mkdir(parents=True)
+            (self._directory / "bmc").mkdir(parents=True, exist_ok=True)
             cleanups.callback(self.signal_servers, signal.SIGKILL)
             for role, arguments in self._list_daemons(setting_arguments):
-                with open(self._directory / f"{role}.log", "w") as log:
+                with open(self._directory / f"{role}.log", "a") as log:
                     command = self._build_command(role, arguments)
                     process = subprocess.Popen(command, stdout=log, stderr=log)
                 cleanups.enter_context(process)
@@ -115,7 +116,7 @@ class Host:
             yield "etcd", [
                 f"--dir={self._directory}/etcd",
                 f"--members={','.join(members)}",
-                "--bootstrap",
+                *([] if self._has_data else ["--bootstrap"]),
                 *(["--allow-single-member"] if len(members) == 1 else []),
             ]
         if address in self.controller_hosts:

@@ -1,7 +1,8 @@
 """Runs the peak of `office-week` or `provider-week` on several hosts, with faults.
 
 Run each step on every host, with the same options. A host skips what is not its part.
-  serve    Runs the daemons until SIGTERM.
+  serve    Runs the daemons until SIGTERM, which kills them. With --start-at, on the directory of
+           an earlier run, it measures a cold start.
   create   Creates and grants the volumes.
   load     Attaches all clients at --attach-at, and sends the load from --load-at.
 `benchmarks.office_report` merges the output directories of all hosts.
@@ -11,6 +12,7 @@ import argparse
 import json
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +42,8 @@ REFERENCE_SIZES = {
 CONCURRENT_CALL_COUNT = 128
 SCRAPE_INTERVAL_SECONDS = 30
 SHED_PERCENT = 30
+RECOVERY_TIMEOUT_SECONDS = 600
+STATUS_TARGET = "/v1/status?volume_limit=40"  # As in `spindown status`.
 LEADER_LOOKUP_SECONDS = 3  # Every control host finds the leader before its kill.
 
 
@@ -61,6 +65,7 @@ def parse_arguments() -> argparse.Namespace:
         help="of disks, volumes, caches and requests (default: 16)",
     )
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--start-at", type=float, metavar="UNIX_TIME", help="of the step serve")
     load = parser.add_argument_group("the step load; minutes count from --load-at")
     load.add_argument("--attach-at", type=float, metavar="UNIX_TIME")
     load.add_argument("--load-at", type=float, metavar="UNIX_TIME")
@@ -75,6 +80,7 @@ def parse_arguments() -> argparse.Namespace:
         "host-loss": "the last of --hosts stops, without closing its connections",
         "leader-loss": "the leader is killed",
         "shed": f"{SHED_PERCENT}%% of the servers are shed",
+        "restore": "the shed ends",
         "snapshot": "each volume gets a snapshot",
     }.items():
         load.add_argument(f"--{name}-minute", type=float, help=description)
@@ -102,7 +108,10 @@ class OfficePeak:
         settings = {key: size // options.size_divisor for key, size in REFERENCE_SIZES.items()}
         addresses = list(dict.fromkeys(options.control + options.hosts))
         peer_address = addresses[addresses.index(options.address) - 1]
+        sleep_until(options.start_at or 0)
         with self._host.run_daemons(settings):
+            if self._is_coordinator and options.start_at:
+                threading.Thread(target=self._measure_cold_start, daemon=True).start()
             sample_host(
                 options.address,
                 peer_address,
@@ -142,8 +151,10 @@ class OfficePeak:
                 self._kill_if_leader,
             ),
             (self._is_coordinator, -inf, self._scrape_metrics),
+            (self._is_coordinator, options.host_loss_minute, self._measure_node_failover),
             (self._is_coordinator, options.leader_loss_minute, self._measure_leader_failover),
             (self._is_coordinator, options.shed_minute, self._shed_servers),
+            (self._is_coordinator, options.restore_minute, self._restore_power),
             (self._is_coordinator, options.snapshot_minute, self._create_snapshots),
         ]
         for is_local, minute, action in actions:
@@ -212,6 +223,26 @@ class OfficePeak:
                 lines = self._api.fetch_text("GET", "/metrics").splitlines()
                 totals = (line for line in lines if 'node="' not in line and line[:1] != "#")
                 self._append_record({"second": second, "metrics": "\n".join(totals)})
+            self._run_phase("Status", partial(self._api.fetch_text, "GET"), [STATUS_TARGET])
+
+    def _wait_until_volumes_serve(self, failed_node_count: int) -> None:
+        def are_volumes_serving() -> bool:
+            with suppress(OSError):
+                status = self._api.send_request("GET", f"{STATUS_TARGET}&cached=true")
+                node_states = [node["power_state"] for node in status["nodes"]]
+                is_detected = node_states.count("failed") >= failed_node_count
+                return is_detected and not status["volume_summary"]["state_counts"]["recovering"]
+            return False
+
+        wait_until(are_volumes_serving, "every volume serves", RECOVERY_TIMEOUT_SECONDS, 0.5)
+
+    def _measure_cold_start(self) -> None:
+        self._run_phase("Cold start", self._wait_until_volumes_serve, [0])
+
+    def _measure_node_failover(self) -> None:
+        self._run_phase(
+            "Node failover", self._wait_until_volumes_serve, [self._options.nodes_per_host]
+        )
 
     def _stop_host(self) -> None:
         self._host.signal_servers(signal.SIGSTOP)
@@ -249,6 +280,9 @@ class OfficePeak:
             print({key: value for key, value in outcome.items() if not isinstance(value, list)})
 
         self._run_phase("Shed", set_cap, [{"shed_percent": SHED_PERCENT}])
+
+    def _restore_power(self) -> None:
+        self._run_phase("Restore", partial(self._api.send_request, "DELETE"), ["/v1/power/cap"])
 
     def _create_snapshots(self) -> None:
         bodies = [{"snapshots": [f"{volume['name']}@peak"]} for volume in self._list_volumes()]

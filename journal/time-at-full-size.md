@@ -132,3 +132,10 @@ What stands in the way:
   Nodes on the machines with the most stolen time did lose nearly all their work. Its net effect was not isolated.
 - Under the cap, one server booted twice within 100 s for a scheduled reclaim.
 - No server was powered off before the cap, within 12 minutes of the cluster's start. The runs say nothing about energy.
+
+## The headroom: 1,000 nodes and 100,000 volumes
+
+That size has never run, and one host cannot hold 1,000 nodes with 100,000 attached TLS clients. The questions concern the control plane, so a load of 45,000 requests/s and 50 machines of 4 cores suffice.
+
+1. Do the creation, the attachment, a machine's loss, a leader change, a shed and a cold start complete without an unprovoked election or failover?
+2. Which figure misses its target by the most, and which process or thread is busy then?
