@@ -71,6 +71,9 @@ enum class Method : uint8_t {
   kReportLinks = 56,
   kProbeLinks = 57,
 
+  // To a controller: connectivity/read_relay.h.
+  kRelayRead = 58,
+
   // To a manager: rpc/connection_messages.h.
   kGetGrants = 60,
 };
