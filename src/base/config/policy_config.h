@@ -33,6 +33,9 @@ struct PolicyConfig {
   // Above 1, new volumes are thin, so more of them fit. Off because a write can then fail for lack
   // of space. Raise it where volumes stay partly empty. See journal/thin-volumes.md.
   double overcommit_ratio = 1;
+  uint32_t partner_count = 4;  // See journal/partners.md.
+  bool reserves_repair_space = true;
+  bool rebalances_space = true;
 
   void VisitSettings(SettingVisitor& visitor) {
     visitor.VisitText("policy.name", name, kPolicyNames, "Power policy.");
@@ -76,6 +79,15 @@ struct PolicyConfig {
     visitor.VisitNumber("policy.overcommit_ratio", overcommit_ratio, {1, 16},
                         "Bound on the size of all volumes, relative to the capacity. Above 1, new "
                         "volumes are thin: they reserve space as they are written.");
+    visitor.VisitCount("policy.partner_count", partner_count, {1, 64},
+                       "Servers that share the other copies of one server's data, and its repair. "
+                       "At most one for each 8 servers of the cluster.");
+    visitor.VisitFlag("policy.reserve_repair_space", reserves_repair_space,
+                      "From 8 servers, refuses a new or resized volume that would take the space "
+                      "for the repair of the largest server.");
+    visitor.VisitFlag("policy.rebalance_space", rebalances_space,
+                      "Migrates homes into a rack whose free space is otherwise unusable, as after "
+                      "its addition to a full cluster.");
   }
 };
 

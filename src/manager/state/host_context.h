@@ -55,7 +55,7 @@ struct HostContext : ManagerHostOptions {
   Semaphore reclaim_slots{48};
   // For volumes whose writes wait. On a busy disk, a background pass holds its slot for minutes.
   Semaphore urgent_reclaim_slots{48};
-  Semaphore copy_slots{16};
+  Semaphore copy_slots{32};
   Semaphore index_fetch_slots{128};
   const uint64_t snapshot_buffer_size = runtime.memory.total_size() / 64;
   Semaphore snapshot_read_bytes{snapshot_buffer_size};
