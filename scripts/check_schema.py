@@ -77,7 +77,8 @@ def find_used_types(member: Cursor) -> Iterator[Cursor]:
 def format_field(field: Cursor) -> str:
     """Return the declaration of field, with its initializer."""
     source = Path(field.location.file.name).read_bytes()
-    return " ".join(source[field.extent.start.offset : field.extent.end.offset].decode().split())
+    words = source[field.extent.start.offset : field.extent.end.offset].decode().split()
+    return " ".join(words).replace("BoxedOptional<", "std::optional<")  # Their encodings are equal.
 
 
 def extract_schema(path: Path) -> Schema:

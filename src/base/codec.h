@@ -20,6 +20,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/boxed_optional.h"
 #include "base/reserved.h"
 #include "base/result.h"
 #include "base/units.h"
@@ -28,9 +29,6 @@ namespace spindown {
 namespace codec_internal {
 
 inline constexpr size_t kMaxVarintSize = protozero::max_varint_length;
-
-template <typename T>
-concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
 
 template <typename T>
 concept Sequence = requires(T sequence) { sequence.emplace_back(); };
@@ -49,7 +47,7 @@ class Encoder {
       Write(std::to_underlying(value));
     } else if constexpr (std::is_integral_v<T>) {
       WriteVarint(static_cast<uint64_t>(value));
-    } else if constexpr (codec_internal::Optional<T>) {
+    } else if constexpr (OptionalField<T>) {
       Write(value.has_value());
       if (value) Write(*value);
     } else if constexpr (std::ranges::range<T>) {
@@ -97,7 +95,7 @@ class Decoder {
       const uint64_t encoded = ReadVarint();
       value = static_cast<T>(encoded);
       if (static_cast<uint64_t>(value) != encoded) SetError(ErrorCode::kCorrupt);
-    } else if constexpr (codec_internal::Optional<T>) {
+    } else if constexpr (OptionalField<T>) {
       value.reset();
       if (Read<bool>()) Read(value.emplace());
     } else if constexpr (codec_internal::Sequence<T>) {

@@ -19,6 +19,13 @@ void Decoder::ReadValue(protozero::pbf_reader& reader, Payload& value) {
   attachment_offset_ += size;
 }
 
+size_t Decoder::CountAdjacentElements(protozero::pbf_reader reader) {
+  const protozero::pbf_tag_type number = reader.tag();
+  size_t count = 1;
+  for (reader.skip(); reader.next() && reader.tag() == number; reader.skip()) ++count;
+  return count;
+}
+
 uint64_t Decoder::ReadVarint(protozero::pbf_reader& reader) {
   Require(reader.has_wire_type(WireType::varint));
   return reader.get_uint64();

@@ -20,6 +20,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/boxed_optional.h"
 #include "base/check.h"
 #include "base/payload.h"
 #include "base/reserved.h"
@@ -35,9 +36,6 @@ concept Varint = std::is_integral_v<T> || std::is_enum_v<T> || std::same_as<T, D
 
 template <typename T>
 concept Number = Varint<T> || std::same_as<T, double>;
-
-template <typename T>
-concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
 
 template <typename T>
 concept Repeated = std::ranges::range<T> && !std::same_as<T, std::string>;
@@ -108,7 +106,7 @@ class Decoder {
   void ReadField(protozero::pbf_reader& reader, T& field, size_t& element_count) {
     if constexpr (kIsReserved<T>) {
       reader.skip();
-    } else if constexpr (Optional<T>) {
+    } else if constexpr (OptionalField<T>) {
       ReadValue(reader, field.emplace());
     } else if constexpr (Repeated<T>) {
       if constexpr (Number<typename T::value_type>) {
@@ -116,6 +114,9 @@ class Decoder {
           ReadPacked(reader, field, element_count);
           return;
         }
+      }
+      if constexpr (requires { field.reserve(1); }) {
+        if (field.empty()) field.reserve(CountAdjacentElements(reader));
       }
       ReadValue(reader, AppendElement(field, element_count));
     } else {
@@ -166,6 +167,9 @@ class Decoder {
   static void ReadValue(protozero::pbf_reader& reader, std::string& value);
   void ReadValue(protozero::pbf_reader& reader, Payload& value);
 
+  // Counts the current field and its direct successors with the same number. A vector of exactly
+  // that capacity is never moved, and wastes no memory in a process that keeps it.
+  static size_t CountAdjacentElements(protozero::pbf_reader reader);
   static uint64_t ReadVarint(protozero::pbf_reader& reader);
   static protozero::data_view ReadBytes(protozero::pbf_reader& reader);
 
@@ -207,7 +211,7 @@ struct ProtobufEncoder {
                   const T& default_value) {
     if constexpr (kIsReserved<T>) {
       return;
-    } else if constexpr (protobuf::Optional<T>) {
+    } else if constexpr (OptionalField<T>) {
       if (field) WriteValue(writer, number, *field);
     } else if constexpr (protobuf::Number<T> || std::same_as<T, std::string>) {
       if (field != default_value) WriteValue(writer, number, field);

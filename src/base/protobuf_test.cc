@@ -115,5 +115,26 @@ TEST(ProtobufTest, PayloadMustMatchItsAttachment) {
   EXPECT_FALSE(DecodeProtobuf<DataMessage>(encoder.fields, Payload::FromBytes("datas")));
 }
 
+TEST(ProtobufTest, BoxedOptionalHasTheEncodingOfAnOptionalAndCopiesItsValue) {
+  struct Boxed {
+    BoxedOptional<DiskId> disk;
+  };
+  struct Inline {
+    std::optional<DiskId> disk;
+  };
+  EXPECT_EQ(EncodeProtobuf(Boxed()), EncodeProtobuf(Inline()));
+  EXPECT_EQ(EncodeProtobuf(Boxed{DiskId()}), EncodeProtobuf(Inline{DiskId()}));
+  const Boxed decoded = DecodeProtobuf<Boxed>(EncodeProtobuf(Inline{DiskId{1, 2}})).value();
+  Boxed copy = decoded;
+  EXPECT_EQ(copy.disk, decoded.disk);
+  copy.disk->index = 3;
+  EXPECT_EQ(*decoded.disk, (DiskId{1, 2}));
+}
+
+TEST(ProtobufTest, VectorOfMessagesHasNoSpareCapacity) {
+  const std::string encoded = EncodeProtobuf(Sample{.disks = std::vector<DiskId>(5)});
+  EXPECT_EQ(DecodeProtobuf<Sample>(encoded)->disks.capacity(), 5);
+}
+
 }  // namespace
 }  // namespace spindown

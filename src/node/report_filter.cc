@@ -43,7 +43,7 @@ void AddToHash(const T& value, uint64_t& hash) {
     hash = std::rotl((hash ^ protobuf::ToVarint(value)) * 0x9e3779b97f4a7c15, 29);
   } else if constexpr (std::same_as<T, double>) {
     AddToHash(std::bit_cast<uint64_t>(value), hash);
-  } else if constexpr (protobuf::Optional<T>) {
+  } else if constexpr (OptionalField<T>) {
     AddToHash(value.has_value(), hash);
     if (value) AddToHash(*value, hash);
   } else if constexpr (std::ranges::range<T>) {

@@ -49,7 +49,7 @@ TEST(VolumeLimitTest, StateFitsAnEtcdRequestWhileThreeHomesOfEachRunMove) {
       .id = 1'000'000, .disk = {1000, 63}, .watermark = version, .verified_boot_id = 10'000};
   HomeRecord target = home;
   target.is_readable = false;
-  target.replacement = {.base_watermark = version};
+  target.replacement = Replacement{.base_watermark = version};
   const RunState run{{home, home, home, target, target, target}};
   const VolumeState state{.runs = std::vector(kMaxVolumeRunCount, run)};
   // The rest of the 3 MiB holds the allocated and lost ranges.

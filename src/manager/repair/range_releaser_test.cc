@@ -237,7 +237,7 @@ TEST_F(RangeReleaserTest, FailoverAfterTheCommitOfASecondReleaseCausesNoStaleRea
   GetView(6).reclaim_mode = ReclaimMode::kEager;
   SetSecondHome(6);
   world_.RunFor(1min);
-  const std::optional<PackedRanges> held_ranges = GetStoredHome(2).held_ranges;
+  const BoxedOptional<PackedRanges> held_ranges = GetStoredHome(2).held_ranges;
   for (const uint64_t offset : {4 * kMiB, 5 * kMiB, 6 * kMiB}) Write({offset, 512}, 'e');
   metadata_.SetFaults({.should_drop_commit_responses = true});
   ASSERT_TRUE(WaitUntil([&] { return GetStoredHome(2).held_ranges != held_ranges; }));

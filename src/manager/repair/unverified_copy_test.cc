@@ -260,7 +260,7 @@ TEST_F(FullDiskTest, RepairOfAnEarlierReleaseCompletes) {
   for (HomeRecord& home : state.runs[0].homes) {
     home.held_ranges.reset();
     if (home.disk.node == 2) home.bypassed_watermark = std::exchange(home.watermark, {UINT64_MAX});
-    if (home.disk.node == 7) home.replacement = {.base_watermark = base_watermark};
+    if (home.disk.node == 7) home.replacement = Replacement{.base_watermark = base_watermark};
   }
   ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
   GetView(2).may_return = false;
