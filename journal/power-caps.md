@@ -138,3 +138,13 @@ three running servers counted as undrainable.
 
 A needed server that never booted held its slot forever. It now releases it for 15 minutes from the second
 failed boot on. The reset backoff of at most 4 minutes would leave its replacement little time after a boot.
+
+## A shed with unreachable servers
+
+On 600 nodes a shed took 81 s instead of 17. My first guess, the avoidance of slow nodes, was wrong. Six servers had been lost with their BMCs,
+so they counted as powered, but the policy's cap made room for such a server only after an attempt to reset it had ended. The new leader began those attempts
+30 s after its election, and each waited for two BMC requests with a timeout of 70 s. The last drains started 151 s after the election. In the run
+before, the attempts had ended before the shed. A failed server whose BMC is silent or unusable now takes its slot at once.
+
+In the same run a server booted twice in 100 s. For its first 10 minutes a node has the demand of the shed reserve, which hid its catch-up, so the cap
+took it first. Once it was off, the catch-up outranked the reserve, and it was exchanged for another server. Under a cap a catch-up now counts on a running node too.

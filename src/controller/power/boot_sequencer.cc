@@ -385,8 +385,11 @@ bool BootSequencer::NeedsUnplannedPower(const NodeEntry& node) const {
        (node.observation.is_shutdown_blocked && !planner_.ShouldBePowered(node.id()))) &&
       environment_.GetTime() - node.lifecycle.state_change_time() >=
           environment_.GetShutdownTimeout();
-  const bool may_be_running =
-      backoffs_.contains(node.id()) && !node.lifecycle.pending_boot() && cluster_.IsPowered(node);
+  // Without an answering BMC no reset or power-off can succeed, and an attempt takes minutes.
+  const bool is_uncontrollable = node.power_state() == NodePowerState::kFailed &&
+                                 (node.is_bmc_silent || !node.observation.has_power_control());
+  const bool may_be_running = (backoffs_.contains(node.id()) || is_uncontrollable) &&
+                              !node.lifecycle.pending_boot() && cluster_.IsPowered(node);
   const bool is_unplanned_witness =
       IsBootableWitness(node) && ShouldBoot(node) && !planner_.ShouldBePowered(node.id());
   return is_shutdown_overdue || may_be_running || is_unplanned_witness || HasPriority(node);

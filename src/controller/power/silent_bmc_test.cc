@@ -10,7 +10,7 @@ class SilentBmcTimeoutTest : public ControllerFixture {
     if (!is_silent_ || bmc_url != GetServer(kNode).bmc_url) {
       co_return co_await ControllerFixture::GetReading(bmc_url);
     }
-    co_await world.clock().SleepFor(10s);
+    co_await world.clock().SleepFor(request_timeout_);
     co_return MakeError(ErrorCode::kTimeout, "the BMC does not answer");
   }
 
@@ -18,6 +18,7 @@ class SilentBmcTimeoutTest : public ControllerFixture {
   static constexpr NodeId kNode = 7;
 
   bool is_silent_ = false;
+  Duration request_timeout_ = 10s;
 };
 
 TEST_F(SilentBmcTimeoutTest, ReadingThatARestoreCancelsBlocksNoDestruction) {
@@ -36,6 +37,22 @@ TEST_F(SilentBmcTimeoutTest, ReadingThatARestoreCancelsBlocksNoDestruction) {
   GetLeader().DeclareDestroyed({kNode});
   world.RunFor(1min);
   EXPECT_EQ(CountEvents("declared_destroyed"), 1);
+}
+
+TEST_F(SilentBmcTimeoutTest, ShedDoesNotWaitForTheResetAttemptOfAnUnreachableServer) {
+  world.RunFor(2s);
+  is_silent_ = true;
+  GetServer(kNode).power().SetMainsPower(false);
+  ReplaceLeader();
+  world.RunFor(1s);
+  request_timeout_ = 70s;
+  world.RunFor(1min);
+  script.off_nodes_under_cap = {9, 10};
+  script.off_nodes_by_machine_cap = {{8, 6}};
+  const CapOutcome outcome = Await(GetLeader().SetCap({.shed_percent = 30})).value();
+  EXPECT_EQ(outcome.obstacle, "");
+  EXPECT_THAT(outcome.powered_off_nodes, testing::ElementsAre(8, 9, 10));
+  EXPECT_LT(outcome.elapsed, 20s);
 }
 
 }  // namespace

@@ -113,6 +113,22 @@ TEST_F(CapSelectionTest, DrainOfANewNodeInACatchUpIsNotCancelled) {
   EXPECT_THAT(drained_nodes, testing::SizeIs(2));
 }
 
+TEST_F(CapSelectionTest, NewNodeInACatchUpIsNotExchangedRepeatedly) {
+  StartCluster(12, 1);
+  const VolumeId id = CreateVolume(kGiB);
+  RunFor(kStep);
+  VolumeObservation& volume = cluster_.volumes.at(id);
+  volume.report.home_disks = {{.disk = GetHome(id, 1), .pending_bytes = kGiB, .pending_age = 24h}};
+  RunFor(kStep);
+  volume.command = {true, cluster_.time};
+  RunFor(kStep);
+  cluster_.cap = {.max_machine_count = 8};
+  for (Duration elapsed{}; elapsed < 2min; elapsed += kStep) {
+    RunFor(kStep);
+    ASSERT_TRUE(IsPowered(GetHome(id, 1).node)) << ToSeconds(elapsed);
+  }
+}
+
 TEST_F(CapSelectionTest, ServerWhoseShutdownIsBlockedStaysPowered) {
   StartCluster(6, 1);
   RunFor(kStep);

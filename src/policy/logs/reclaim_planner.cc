@@ -29,6 +29,11 @@ bool IsCatchingUp(const ReclaimSchedule& result, NodeId node) {
                              [](const auto& disk) { return disk.catch_up_start.has_value(); });
 }
 
+// Otherwise a cap would power a reserve node off, and at once boot it for the same catch-up.
+void KeepCatchUpUnderCap(const ClusterModel& model, NodeId node, ReclaimSchedule& result) {
+  if (model.cap && IsCatchingUp(result, node)) result.demands.Raise(node, NodeDemand::kReclaim);
+}
+
 void StartCatchUp(const DiskModel& disk, TimePoint time, ReclaimSchedule& result) {
   std::optional<TimePoint>& start = result.disks[disk.id].catch_up_start;
   if (!start && disk.can_catch_up()) start = time;
@@ -110,6 +115,7 @@ ReclaimSchedule PlanCatchUps(const ClusterModel& model) {
     if (is_cluster_urgent && node.is_running() && !model.should_reclaim_all) {
       result.demands.Raise(node.id, NodeDemand::kReserve);
     }
+    KeepCatchUpUnderCap(model, node.id, result);
     if (!is_otherwise_off) continue;
     if (IsCatchingUp(result, node.id)) {
       result.demands.Raise(node.id, NodeDemand::kReclaim);
