@@ -64,6 +64,40 @@ These counts are from an earlier build, with seed 1 and argument 2.
   for over 100 s, of the 15 that the target allows. A cache of recent records in the logger would remove only the newest of them.
 - **Detection, a boot and a spin-up add up to 89 s,** and the disks of one server spin up in turns.
 
+## Stability on hosts with stolen CPU time
+
+On 600 real nodes the first leader marked 30 nodes, its bound, within 50 s. Of those, 27 had at most 16 late samples of 32, and 17 had recovered
+6 minutes later. Nodes with 25 to 29 late samples waited for those slots. Each mark and each recovery moved the managers of a node.
+
+The hosts' stolen time in that run, in intervals of 10 s, shows what waiting is worth. The median host lost 0.3 of its 4 cores.
+
+| A host is among the worst 5, and has been among the worst 11 for | Such hosts in 7 minutes | Its stolen cores in the next 3 minutes |
+| --- | --- | --- |
+| 10 s | 33 | 1.77 |
+| 30 s | 19 | 1.95 |
+| 60 s | 9 | 2.08 |
+| 120 s | 6 | 2.17 |
+
+| Option | Assessment |
+| --- | --- |
+| A longer window for every node | Rejected: a node that is always late must be left within 30 s. |
+| A longer hold time | Rejected: the first nodes to have a burst would keep the bound from the worst ones. |
+| **A cumulative sum of late samples, unless nearly all are late** | A node is left once its delays have cost about as much as two minutes at half of the samples. The same sum must return to zero before it gets work again. |
+| **Half of the bound for such nodes** | A node that becomes slow for good finds a free slot. |
+| **Store the marks** | 1,200 of the handovers followed the election. |
+
+The threshold of 60 follows from the table, not from a measured cost of a handover. The rules have not run on such hosts yet.
+
+They leave the simulated `slow_node` cases as they were, which are detected by the first rule. Two of the slow cases, at `618792e`:
+
+| Seed, argument | Slow reads, %, in seconds 0 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 90 |
+| --- | --- | --- | --- | --- | --- |
+| 12, 3 | 10 | 6.5 | 1.5 | 1.4 | 1.1 to 1.5 |
+| 13, 9 | 10 | 1.7 | 1.6 | 0.9 | 0.6 to 1.3 |
+
+The managers have left 10 ms after the detection, at second 19. For the reasons above, 1 to 1.5% of the reads then stay
+slow, against the 1% that a p99 allows. A detection after 16 samples would gain 4 s of the missing 20 to 70, and would mark every burst of 8 s.
+
 ## Failed loggers
 
 At `b278678`, the power cut of a logger stalled 31 of 38 volumes for up to 19 s, under a load that rereads small writes on 12 servers. Managers have since moved to the servers of their

@@ -87,6 +87,7 @@ Task<> Controller::RunTerms() {
         mirror.FollowStore(kMirrorIntervalFactor * options_.config.controller.election_timeout));
     co_await election_.Campaign();
     standby.CancelAll();
+    mirror.CompleteCopies();
     WaitQueue term_ended;
     TaskScope term;
     term.Spawn(HoldTerm(mirror, term_ended));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 
 #include "controller/membership/directive_publisher.h"
@@ -203,6 +204,8 @@ class Leader {
   Future<Result<T>> StartVolumeOperation(Task<Result<T>> operation);
 
   Task<Result<>> Load();
+  Task<Result<>> LoadNodes();
+  void DeferHeartbeat(HeartbeatRequest request, Reply<HeartbeatResponse> reply);
   void ResumeEmergency(WallTime process_start_time);
   Task<> RunControlLoop();
   bool UpdateIsolation();
@@ -235,7 +238,7 @@ class Leader {
   OffNodeMonitor off_nodes_{environment_, events_, cluster_, limits_, history_};
   IsolationDetector isolation_{environment_, store_, events_, cluster_};
   LinkTable links_{environment_, store_, events_, cluster_, failure_detector_};
-  OutlierDetector outliers_{environment_, events_, cluster_};
+  OutlierDetector outliers_{environment_, store_, events_, cluster_};
   RackMonitor rack_monitor_{environment_, events_, cluster_};
   RequestProfile profile_;
   GatewayRegistry gateways_{environment_, store_};
@@ -269,6 +272,8 @@ class Leader {
   RestartPreparer restarts_{environment_, cluster_, planner_, view_};
   NodeService nodes_{environment_, events_, cluster_,     planner_,
                      meter_,       boots_,  evacuations_, restarts_};
+  // The latest report of each node until the metadata is loaded.
+  std::map<NodeId, std::pair<HeartbeatRequest, Reply<HeartbeatResponse>>> deferred_heartbeats_;
   bool is_loaded_ = false;
   std::optional<WallTime> process_start_time_;  // Set when the control loop starts.
   TaskScope tasks_;

@@ -153,6 +153,7 @@ class PlanningPolicy final : public PowerPolicy {
     for (const NodeId id : roles.core_nodes) model_.decisions.core.is_core[id] = true;
     for (const NodeId id : roles.log_hosts) model_.decisions.core.is_log_host[id] = true;
     log_planner_.RestoreGroups(roles.log_groups);
+    if (roles.stall_credit) model_.stall_budget.RestoreCredit(*roles.stall_credit);
   }
 
  private:
@@ -169,7 +170,8 @@ class PlanningPolicy final : public PowerPolicy {
     plan_.shed_reserve = model_.decisions.reserve.nodes;
     plan_.cap_obstacle = model_.decisions.cap.blocked_reason;
     plan_.is_hard_cap_reached = IsHardCapReached(model_);
-    plan_.roles = {.log_groups = log_planner_.ListGroups()};
+    plan_.roles = {.log_groups = log_planner_.ListGroups(),
+                   .stall_credit = model_.stall_budget.GetCredit()};
     for (const auto& [id, observed] : cluster.nodes) CopyNodePlan(model_.nodes[id]);
     return plan_;
   }

@@ -14,6 +14,20 @@ TEST_F(ElectionTest, StandbyTakesOverWithoutMovingManagersOrFailingNodes) {
   EXPECT_EQ(CountEvents("node_failed"), 0);
 }
 
+TEST_F(ElectionTest, ReportsThatArriveDuringTheLoadAreKept) {
+  const ControllerProcess* const leader = &GetLeaderProcess();
+  std::erase_if(controllers, [&](const auto& process) { return process.get() == leader; });
+  metadata.SetServiceTimes({.request_time = 80ms});
+  ASSERT_TRUE(
+      world.RunUntil([&] { return PeekRecord<LeaderRecord>(metadata, "").record.term == 2; }, 10s));
+  world.RunFor(1500ms);
+  ASSERT_EQ(controllers.front()->controller.leader(), nullptr);
+  for (FakeServer& server : servers) server.omits_reports = true;
+  for (const auto& [id, node] : GetLeader().cluster().nodes()) {
+    EXPECT_TRUE(node.lifecycle.report_time()) << id;
+  }
+}
+
 TEST_F(ElectionTest, ManagerThatFailsWithTheLeaderAndTheStoreIsReplacedPromptly) {
   const VolumeId volume = CreateVolume();
   GetLeaderProcess().process.Pause();

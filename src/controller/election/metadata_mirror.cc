@@ -37,22 +37,41 @@ Task<> MetadataMirror::FollowStore(Duration interval) {
   }
 }
 
+void MetadataMirror::CompleteCopies() {
+  for (auto& [prefix, copy] : copies_) {
+    if (copy.is_complete) continue;
+    const Promise<bool> is_complete;
+    copy.is_complete = is_complete.GetFuture();
+    completions_.Spawn(CompleteCopy(prefix, copy, is_complete));
+  }
+}
+
 // No key is deleted meanwhile, since only the leader deletes them. The copy has all keys that were
 // counted, so an equal count proves that it has no other.
+Task<> MetadataMirror::CompleteCopy(std::string prefix, Copy& copy, Promise<bool> is_complete) {
+  for (int attempt = 0; copy.revision != 0 && attempt < kMaxAttemptCount; ++attempt) {
+    const Result<uint64_t> key_count = co_await store_.CountKeys(prefix);
+    if (!key_count || !co_await UpdateCopy(prefix, copy)) continue;
+    if (copy.revision != 0 && copy.entries.size() == *key_count) {
+      co_return is_complete.SetValue(true);
+    }
+  }
+  is_complete.SetValue(false);
+}
+
 Task<Result<std::vector<KeyValue>>> MetadataMirror::List(std::string prefix,
                                                          Revision min_revision) {
-  auto copy = min_revision == 0 ? copies_.extract(prefix) : decltype(copies_)::node_type();
-  for (int attempt = 0; copy && copy.mapped().revision != 0 && attempt < kMaxAttemptCount;
-       ++attempt) {
-    const Result<uint64_t> key_count = co_await store_.CountKeys(prefix);
-    if (!key_count || !co_await UpdateCopy(prefix, copy.mapped())) continue;
-    if (copy.mapped().revision == 0 || copy.mapped().entries.size() != *key_count) continue;
-    std::vector<KeyValue> entries;
-    entries.reserve(*key_count);
-    for (auto& [key, entry] : copy.mapped().entries) entries.push_back(std::move(entry));
-    co_return entries;
+  if (min_revision == 0 && copies_.contains(prefix)) {
+    CompleteCopies();
+    const Future<bool> completion = *copies_.at(prefix).is_complete;
+    const bool is_complete = co_await completion;
+    if (auto copy = copies_.extract(prefix); copy && is_complete) {
+      std::vector<KeyValue> entries;
+      entries.reserve(copy.mapped().entries.size());
+      for (auto& [key, entry] : copy.mapped().entries) entries.push_back(std::move(entry));
+      co_return entries;
+    }
   }
-  copy = {};
   co_return co_await store_.ListModified(std::move(prefix), min_revision);
 }
 
@@ -75,7 +94,8 @@ Task<Result<>> MetadataMirror::UpdateCopy(std::string prefix, Copy& copy) {
            !std::ranges::binary_search(*modified, entry.first, {}, &KeyValue::key);
   };
   if (std::ranges::any_of(copy.entries, was_rolled_back)) {
-    copy = {};
+    copy.entries.clear();
+    copy.revision = 0;
     co_return {};
   }
   for (KeyValue& entry : *modified) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "metadata/metadata_store.h"
 #include "runtime/clock.h"
+#include "runtime/future.h"
 
 namespace spindown {
 
@@ -19,7 +21,10 @@ class MetadataMirror {
 
   // Updates the copy after each `interval`. It must be cancelled before the first call of List.
   Task<> FollowStore(Duration interval);
-  // Like MetadataStore::ListModified. A complete list of a copied prefix consumes that copy.
+  // Starts the last update of all copies, concurrently. Requires that this controller leads.
+  void CompleteCopies();
+  // Like MetadataStore::ListModified. A complete list of a copied prefix consumes that copy, and
+  // shows the store at a time after the first call of List or CompleteCopies.
   Task<Result<std::vector<KeyValue>>> List(std::string prefix, Revision min_revision);
 
  private:
@@ -28,13 +33,16 @@ class MetadataMirror {
   struct Copy {
     std::map<std::string, KeyValue> entries;
     Revision revision = 0;
+    std::optional<Future<bool>> is_complete;  // Set by CompleteCopies.
   };
 
+  Task<> CompleteCopy(std::string prefix, Copy& copy, Promise<bool> is_complete);
   Task<Result<>> UpdateCopy(std::string prefix, Copy& copy);
 
   MetadataStore& store_;
   Clock& clock_;
   std::map<std::string, Copy> copies_;  // By prefix.
+  TaskScope completions_;
 };
 
 }  // namespace spindown

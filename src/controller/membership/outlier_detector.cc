@@ -1,6 +1,9 @@
 #include "controller/membership/outlier_detector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <bit>
 #include <utility>
 #include <vector>
 
@@ -15,6 +18,12 @@ constexpr int kPeerDelayPercentile = 90;
 // The late share of an outlier is at least kMinLateShare + kPeerShareFactor * that of its peers.
 constexpr double kMinLateShare = 0.25;
 constexpr double kPeerShareFactor = 4;
+// Stolen CPU time comes in bursts on most hosts, and lasts on a few; see journal/slow-parts.md.
+// With half of its samples late, a node reaches this excess after two minutes.
+constexpr double kMinExcessLateCount = 60;
+// A node with this many late samples among its newest ones needs no such excess.
+constexpr uint32_t kRecentSampleCount = 24;
+constexpr int kMinContinuousLateCount = 22;
 constexpr uint64_t kMinPeerCount = 2;
 constexpr uint32_t kMaxRecoveredLateCount = 1;
 // Model time. The hold time doubles if a unit becomes slow again within kRelapseTime.
@@ -22,7 +31,25 @@ constexpr Duration kMinHoldTime = 5min;
 constexpr Duration kMaxHoldTime = 80min;
 constexpr Duration kRelapseTime = 1h;
 
+bool IsContinuouslyLate(const LatenessHistory& lateness) {
+  return std::popcount(lateness.late_bits & ((1U << kRecentSampleCount) - 1)) >=
+         kMinContinuousLateCount;
+}
+
 }  // namespace
+
+Task<Result<>> OutlierDetector::Load() {
+  std::optional record = SlowUnitsRecord();
+  if (Result<> loaded = co_await store_.LoadSingleton(record); !loaded) co_return loaded;
+  for (const SlowUnit& stored : record->units) {
+    if (cluster_.FindNode(stored.node) == nullptr) continue;
+    const StorageUnit unit{stored.node, stored.disk_index};
+    slow_units_[unit] = {.start_time = environment_.model_clock().GetTime(),
+                         .hold_time = stored.hold_time};
+    MarkUnit(unit, /*is_slow=*/true);
+  }
+  co_return {};
+}
 
 void OutlierDetector::PeerTotals::AddSamples(const LatenessHistory& lateness) {
   if (lateness.sample_count > 0) ++sampled_unit_count;
@@ -40,6 +67,8 @@ void OutlierDetector::HandleHeartbeat(const HeartbeatRequest& request) {
     const bool is_late = *delay >= LatenessHistory::kMinLateness &&
                          *delay >= kLateDelayFactor * GetSummary().peer_delay;
     samples.lateness.AddSample(is_late);
+    samples.excess_late_count = std::clamp(
+        samples.excess_late_count + (is_late ? 1 : 0) - kMinLateShare, 0.0, kMinExcessLateCount);
     if (samples.lateness.IsPersistentlyLate()) EvaluateUnit({node->id()});
   }
   for (uint32_t index = 0; const DiskReport& disk : node->observation.disks) {
@@ -62,6 +91,7 @@ void OutlierDetector::Update() {
     entry = slow_units_.erase(entry);
     summary_.reset();
   }
+  if (has_unsaved_changes_ && saves_.empty()) saves_.Spawn(SaveSlowUnits());
 }
 
 LatenessHistory OutlierDetector::GetLateness(StorageUnit unit) const {
@@ -113,8 +143,12 @@ void OutlierDetector::EvaluateUnit(StorageUnit unit) {
   if (candidate == summary.candidates.end()) return;
   const LatenessHistory lateness = candidate->second;
   PeerTotals& totals = unit.disk_index ? summary.disks : summary.nodes;
-  const uint64_t max_slow_count =
+  uint64_t max_slow_count =
       DivideRoundingUp(totals.unit_count * environment_.config().controller.max_slow_percent, 100);
+  if (!unit.disk_index && !IsContinuouslyLate(GetLateness(unit))) {
+    if (node_samples_[unit.node].excess_late_count < kMinExcessLateCount) return;
+    max_slow_count = DivideRoundingUp(max_slow_count, 2);
+  }
   const uint64_t peer_sample_count = totals.sample_count - lateness.sample_count;
   if (totals.slow_unit_count >= max_slow_count || totals.sampled_unit_count <= kMinPeerCount ||
       peer_sample_count < LatenessHistory::kMaxSampleCount) {
@@ -160,14 +194,18 @@ const char* OutlierDetector::FindEndReason(StorageUnit unit, const Episode& epis
     return "the disk has failed";
   }
   const LatenessHistory lateness = GetLateness(unit);
+  const auto samples = node_samples_.find(unit.node);
+  const bool has_excess =
+      !unit.disk_index && samples != node_samples_.end() && samples->second.excess_late_count > 0;
   const bool has_recovered =
+      !has_excess &&
       environment_.model_clock().GetTime() - episode.start_time >= episode.hold_time &&
       lateness.sample_count == LatenessHistory::kMaxSampleCount &&
       lateness.CountLateSamples() <= kMaxRecoveredLateCount;
   return has_recovered ? "it is as fast as its peers again" : nullptr;
 }
 
-void OutlierDetector::PublishState(StorageUnit unit, bool is_slow, std::string reason) {
+void OutlierDetector::MarkUnit(StorageUnit unit, bool is_slow) {
   NodeObservation& node = cluster_.FindNode(unit.node)->observation;
   if (!unit.disk_index) {
     node.is_slow = is_slow;
@@ -176,11 +214,27 @@ void OutlierDetector::PublishState(StorageUnit unit, bool is_slow, std::string r
   } else {
     std::erase(node.slow_disk_indexes, *unit.disk_index);
   }
+}
+
+void OutlierDetector::PublishState(StorageUnit unit, bool is_slow, std::string reason) {
+  MarkUnit(unit, is_slow);
+  has_unsaved_changes_ = true;
   if (unit.disk_index) reason = fmt::format("disk {}: {}", *unit.disk_index, reason);
   events_.RecordEvent(
       fmt::format("{}_{}", unit.disk_index ? "disk" : "node", is_slow ? "slow" : "slow_ended"),
       FormatNodeName(unit.node), std::move(reason));
   cluster_.changed().Set();
+}
+
+Task<> OutlierDetector::SaveSlowUnits() {
+  while (std::exchange(has_unsaved_changes_, false)) {
+    std::optional record = SlowUnitsRecord();
+    for (const auto& [unit, episode] : slow_units_) {
+      record->units.push_back({unit.node, unit.disk_index, episode.hold_time});
+    }
+    const auto saved = co_await store_.SaveSingleton(record);
+    if (!saved) spdlog::warn("cannot save the slow nodes and disks: {}", saved.error().message);
+  }
 }
 
 }  // namespace spindown

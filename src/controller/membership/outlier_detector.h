@@ -5,6 +5,7 @@
 
 #include "controller/state/cluster_state.h"
 #include "metadata/copy_rule.h"
+#include "metadata/slow_units_record.h"
 
 namespace spindown {
 
@@ -17,11 +18,17 @@ namespace spindown {
 // - At most controller.max_slow_percent of the nodes, and of the disks, are slow at once.
 // - A running unit stays slow for a hold time. So the previous bound also limits the rate of moves
 //   if slowness follows the duties from unit to unit.
+// - A node that is late only at times becomes slow after its delays have outweighed the handovers
+//   that follow. Such nodes take at most half of the bound.
+// - The slow units are stored, so an election moves no duty.
 class OutlierDetector {
  public:
-  OutlierDetector(const LeaderEnvironment& environment, EventLog& events, ClusterState& cluster)
-      : environment_(environment), events_(events), cluster_(cluster) {}
+  OutlierDetector(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,
+                  ClusterState& cluster)
+      : environment_(environment), store_(store), events_(events), cluster_(cluster) {}
 
+  // Marks the slow units of the previous term, whose hold times start again. Requires the nodes.
+  Task<Result<>> Load();
   // Marks the node or its disks as slow. It visits other nodes only after late samples.
   void HandleHeartbeat(const HeartbeatRequest& request);
   // Unmarks the units that have recovered or stopped. Call before each plan.
@@ -32,6 +39,9 @@ class OutlierDetector {
     BootId boot_id = 0;
     Duration last_delay{};
     LatenessHistory lateness;
+    // The cumulative sum of its late samples minus the tolerated share of all samples. It stays
+    // between 0 and the count that repays a handover.
+    double excess_late_count = 0;
   };
 
   // Of the units of one kind.
@@ -69,15 +79,20 @@ class OutlierDetector {
   void StartEpisode(StorageUnit unit, std::string reason);
   // Returns why `unit` is no longer slow, or null.
   const char* FindEndReason(StorageUnit unit, const Episode& episode) const;
+  void MarkUnit(StorageUnit unit, bool is_slow);
   void PublishState(StorageUnit unit, bool is_slow, std::string reason);
+  Task<> SaveSlowUnits();
 
   const LeaderEnvironment& environment_;
+  LeaderStore& store_;
   EventLog& events_;
   ClusterState& cluster_;
   std::map<NodeId, NodeSamples> node_samples_;
   std::optional<Summary> summary_;
   std::map<StorageUnit, Episode> slow_units_;
   std::map<StorageUnit, Episode> ended_episodes_;  // The last one of each unit.
+  bool has_unsaved_changes_ = false;
+  TaskScope saves_;
 };
 
 }  // namespace spindown

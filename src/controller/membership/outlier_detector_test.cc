@@ -36,6 +36,13 @@ class OutlierDetectorTest : public ControllerFixture {
     world.RunFor(duration);
     GetServer(node).heartbeat_delay = 1ms;
   }
+  // Half of the samples are late.
+  void DelayIntermittently(NodeId node, Duration duration) {
+    for (; duration > 0s; duration -= 2s) {
+      DelayNode(node, 1s);
+      world.RunFor(1s);
+    }
+  }
 };
 
 TEST_F(OutlierDetectorTest, SlowNodeIsPublishedUntilItHasRecoveredAndItsHoldTimeHasPassed) {
@@ -61,12 +68,49 @@ TEST_F(OutlierDetectorTest, ShortBurstIsIgnored) {
   EXPECT_EQ(CountEvents("node_slow"), 0);
 }
 
-TEST_F(OutlierDetectorTest, IntermittentDelayIsDetected) {
-  for (int count = 0; count < 20; ++count) {
-    DelayNode(4, 500ms);
-    world.RunFor(1s);
-  }
+TEST_F(OutlierDetectorTest, IntermittentDelayIsDetectedOnceItHasOutweighedAHandover) {
+  DelayIntermittently(4, 90s);
+  EXPECT_THAT(ListSlowNodes(), IsEmpty());
+  DelayIntermittently(4, 1min);
   EXPECT_THAT(ListSlowNodes(), ElementsAre(4));
+}
+
+TEST_F(OutlierDetectorTest, RecurringBurstsOfIntermittentDelayAreIgnored) {
+  for (int count = 0; count < 20; ++count) {
+    DelayIntermittently(4, 40s);
+    world.RunFor(1min);
+  }
+  EXPECT_EQ(CountEvents("node_slow"), 0);
+}
+
+TEST_F(OutlierDetectorTest, PauseInTheDelayDoesNotEndTheAvoidance) {
+  DelayIntermittently(4, 10min);
+  world.RunFor(1min);
+  DelayIntermittently(4, 1min);
+  EXPECT_EQ(CountEvents("node_slow"), 1);
+  EXPECT_EQ(CountEvents("node_slow_ended"), 0);
+}
+
+TEST_F(OutlierDetectorTest, IntermittentDelaysLeaveRoomForAContinuousOne) {
+  ASSERT_TRUE(Await(GetLeader().ChangeSettings({{"controller.max_slow_percent", "20"}})));
+  DelayIntermittently(4, 3min);
+  DelayIntermittently(5, 3min);
+  DelayNode(6, 15s);
+  EXPECT_THAT(ListSlowNodes(), ElementsAre(4, 6));
+}
+
+TEST_F(OutlierDetectorTest, NextLeaderInheritsTheSlowUnitsAndEndsTheirAvoidance) {
+  DelayNode(4, 15s);
+  GetServer(5).disk_lateness[0] = kLate;
+  world.RunFor(3s);
+  GetServer(5).disk_lateness[0] = kPunctual;
+  ReplaceLeader();
+  EXPECT_THAT(ListSlowNodes(), ElementsAre(4));
+  EXPECT_TRUE(IsFirstDiskSlow(5));
+  world.RunFor(6min);
+  ReplaceLeader();
+  EXPECT_THAT(ListSlowNodes(), IsEmpty());
+  EXPECT_FALSE(IsFirstDiskSlow(5));
 }
 
 TEST_F(OutlierDetectorTest, DelayOfAllNodesIsNoOutlier) {

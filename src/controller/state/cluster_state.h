@@ -104,7 +104,7 @@ struct VolumeEntry {
   Revision state_revision = 0;
   EpochRecord epoch;  // Epoch 0 before the first assignment.
   // The report at the end of the previous epoch, to which the current counters are added.
-  VolumeReport previous_report;
+  BoxedOptional<VolumeReport> previous_report;
   // The last report with a loaded VolumeState was built after this time.
   std::optional<TimePoint> loaded_report_time;
   uint64_t change_count = 0;  // Of each VolumeChange except kActivity.
@@ -132,7 +132,8 @@ class ClusterState {
   ClusterState(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events)
       : environment_(environment), store_(store), events_(events) {}
 
-  Task<Result<>> Load();
+  Task<Result<>> LoadNodes();
+  Task<Result<>> LoadVolumes();  // Follows LoadNodes.
 
   ClusterObservation& observation() { return observation_; }
   const ClusterObservation& observation() const { return observation_; }
@@ -172,7 +173,7 @@ class ClusterState {
   // Set by every change that calls for a new plan.
   Trigger& changed() { return changed_; }
   // Returns a set that receives the ID of each volume that has at least `min_change`. The
-  // subscriber removes those that it has handled. Precedes Load.
+  // subscriber removes those that it has handled. Precedes LoadVolumes.
   VolumeIdSet& SubscribeToVolumes(VolumeChange min_change = VolumeChange::kObservation);
   // Must follow every modification of a VolumeEntry outside this class.
   void MarkVolumeChanged(VolumeId id, VolumeChange change = VolumeChange::kObservation);

@@ -29,8 +29,10 @@ TEST_F(LogPlannerTest, NextPolicyKeepsTheManagersAndLogPairsOfEveryVolume) {
       volume.state.streams.push_back({.members = {StreamMember{pair[0]}, StreamMember{pair[1]}}});
     }
   }
+  ASSERT_GT(previous.roles.stall_credit.value_or(StallCredit()).earned_credit, 0);
   for (int minute = 0; minute < 45; ++minute) {
     run_with_writes(minute == 0 ? kStep : 1min);
+    if (minute == 0) EXPECT_EQ(plan_.roles.stall_credit, previous.roles.stall_credit);
     for (const auto& [id, expected] : previous.volumes) {
       ASSERT_EQ(plan_.volumes.at(id).log_pairs, expected.log_pairs) << "minute=" << minute;
       ASSERT_EQ(plan_.volumes.at(id).manager, expected.manager) << "minute=" << minute;

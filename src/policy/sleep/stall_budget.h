@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "metadata/roles_record.h"
 #include "policy/forecast/rate_estimator.h"
 #include "policy/sleep/violation_model.h"
 
@@ -61,6 +62,14 @@ class StallBudget {
 
   // True if queueing alone violates more windows than the target allows.
   bool IsTargetUnreachable() const;
+
+  // The next leader continues from the credit, which changes once in a window.
+  StallCredit GetCredit() const { return {violation_credit_, earned_credit_, met_window_count_}; }
+  void RestoreCredit(const StallCredit& credit) {
+    violation_credit_ = credit.violation_credit;
+    earned_credit_ = credit.earned_credit;
+    met_window_count_ = credit.met_window_count;
+  }
 
  private:
   std::vector<AllowanceScenario> ForecastAllowance() const;
