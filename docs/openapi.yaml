@@ -594,6 +594,41 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/volumes/{name}/latency:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getVolumeLatency
+      summary: When and why the requests of a volume were slow.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/HistoryFrom"
+        - $ref: "#/components/parameters/HistoryTo"
+        - name: step
+          in: query
+          description: A duration such as 5m, for at most 1,440 steps. The default gives at most 288.
+          schema: {type: string}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/VolumeLatency"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/latency:
+    get:
+      operationId: listSlowestVolumes
+      summary: The volumes with the highest delay_ms. A failed request counts as one second.
+      x-role: read-only
+      parameters:
+        - $ref: "#/components/parameters/HistoryFrom"
+        - $ref: "#/components/parameters/HistoryTo"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 20}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SlowestVolumes"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/volumes/{name}/clients/{client}:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -1034,6 +1069,16 @@ components:
     Name: {name: name, in: path, required: true, schema: {type: string}}
     Client: {name: client, in: path, required: true, schema: {type: string}}
     Index: {name: index, in: path, required: true, schema: {type: integer, minimum: 0}}
+    HistoryFrom:
+      name: from
+      in: query
+      description: An RFC 3339 time, or an age such as 24h. The default is one hour before `to`.
+      schema: {type: string}
+    HistoryTo:
+      name: to
+      in: query
+      description: Like `from`. Its minute is included. The default is now.
+      schema: {type: string}
     Cached:
       name: cached
       in: query
@@ -1491,7 +1536,7 @@ components:
       type: object
       additionalProperties: false
       required: [name, state, reason, last_wake_reason, blocked_reason, watts, always_on_watts,
-                 read_count, stalled_read_count, slow_read_count, disks, events]
+                 read_count, stalled_read_count, slow_read_count, disks, events, events_start]
       properties:
         name: {type: string}
         state: {$ref: "#/components/schemas/VolumeState"}
@@ -1505,6 +1550,86 @@ components:
         slow_read_count: {type: integer}
         disks: {type: array, items: {$ref: "#/components/schemas/HomeDisk"}}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        events_start:
+          type: [string, "null"]
+          description: The time of the cluster's oldest event. Null if no event was dropped.
+    OperationLatency:
+      type: object
+      additionalProperties: false
+      description: The latencies are null without a successful request.
+      required: [count, bytes, error_count, mean_ms, p50_ms, p99_ms, p999_ms, max_ms]
+      properties:
+        count: {type: integer, description: Successful requests.}
+        bytes: {type: integer}
+        error_count: {type: integer}
+        mean_ms: {type: [number, "null"]}
+        p50_ms: {type: [number, "null"]}
+        p99_ms: {type: [number, "null"]}
+        p999_ms: {type: [number, "null"]}
+        max_ms: {type: [number, "null"]}
+    LatencySample:
+      type: object
+      additionalProperties: false
+      required: [reads, writes, disk_read_count, disk_seconds, slow_count, stalled_read_count,
+                 delay_ms, causes, slowest]
+      properties:
+        time: {type: string, description: Of a point. The start of its step.}
+        name: {type: string, description: Of a volume in a list.}
+        reads: {$ref: "#/components/schemas/OperationLatency"}
+        writes: {$ref: "#/components/schemas/OperationLatency"}
+        disk_read_count: {type: integer, description: Reads that a disk has served.}
+        disk_seconds: {type: number, description: "Their time at the disks, with the queues."}
+        slow_count: {type: integer, description: Requests over target_latency_ms.}
+        stalled_read_count: {type: integer, description: Slow reads with the cause spin_up.}
+        delay_ms: {type: number, description: The time of the slow requests beyond the target.}
+        causes:
+          type: array
+          description: The highest delay comes first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, slow_count, delay_ms]
+            properties:
+              name: {type: string}
+              slow_count: {type: integer}
+              delay_ms: {type: number}
+        slowest:
+          type: [object, "null"]
+          additionalProperties: false
+          required: [end_time, operation, latency_ms, cause, node, disk]
+          properties:
+            end_time: {type: string}
+            operation: {enum: [read, write]}
+            latency_ms: {type: number}
+            cause: {type: string}
+            node: {type: [string, "null"], description: Of the slowest disk of a read.}
+            disk: {type: [integer, "null"]}
+    VolumeLatency:
+      type: object
+      additionalProperties: false
+      required: [name, from, to, history_start, target_latency_ms, step_seconds, total, points]
+      properties:
+        name: {type: string}
+        from: {type: string}
+        to: {type: string, description: Exclusive.}
+        history_start: {type: [string, "null"], description: The oldest stored minute.}
+        target_latency_ms: {type: number}
+        step_seconds: {type: integer}
+        total: {$ref: "#/components/schemas/LatencySample"}
+        points:
+          type: array
+          description: Steps without a request are omitted.
+          items: {$ref: "#/components/schemas/LatencySample"}
+    SlowestVolumes:
+      type: object
+      additionalProperties: false
+      required: [from, to, history_start, target_latency_ms, volumes]
+      properties:
+        from: {type: string}
+        to: {type: string, description: Exclusive.}
+        history_start: {type: [string, "null"], description: The oldest stored minute.}
+        target_latency_ms: {type: number}
+        volumes: {type: array, items: {$ref: "#/components/schemas/LatencySample"}}
     HomeDisk:
       type: object
       additionalProperties: false

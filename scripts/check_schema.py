@@ -27,6 +27,7 @@ UNMARKED_ROOTS = (
     "HomeJournalRecord",
     "Saved",
     "SegmentTable",
+    "VolumeSample",
 )
 ROOT_PATTERN = re.compile(
     rf"static constexpr \S+ ({'|'.join(MARKER_NAMES)})\b|struct ({'|'.join(UNMARKED_ROOTS)}) {{"

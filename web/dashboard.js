@@ -1,8 +1,16 @@
 // Polls the controller, and shows its alerts and the state of the connection to it.
 
 import { TokenError, fetchJson, hasToken, storeToken } from "./api.js";
-import { createElement, formatDateTime, formatTime, getElement, renderEvents } from "./display.js";
+import {
+  createElement,
+  formatDateTime,
+  formatSizesInText,
+  formatTime,
+  getElement,
+  renderEvents,
+} from "./display.js";
 import { refreshEnergy } from "./energy.js";
+import { refreshSlowestVolumes } from "./latency.js";
 import { renderOverview } from "./overview.js";
 import { MAX_VOLUME_COUNT, refreshVolumeDetails, showVolumes } from "./volumes.js";
 
@@ -23,7 +31,7 @@ function showNotice(...parts) {
 }
 
 function createBanner({ severity, summary, details }) {
-  const shown = details.slice(0, MAX_ALERT_DETAIL_COUNT);
+  const shown = details.slice(0, MAX_ALERT_DETAIL_COUNT).map(formatSizesInText);
   if (details.length > shown.length) shown.push(`and ${details.length - shown.length} more`);
   return createElement("li", { className: severity }, [
     createElement("b", {}, [summary]),
@@ -47,6 +55,7 @@ async function renderDashboard() {
   showVolumes(status);
   renderEvents("events", events);
   refreshEnergy();
+  refreshSlowestVolumes();
   if (!isCurrent) throw new Error("etcd has not confirmed that this controller is the leader");
   showNotice();
 }

@@ -56,6 +56,7 @@ async function loadReport() {
   const [result] = await Promise.allSettled([fetchJson(`v1/power/report?volumes=false&${query}`)]);
   if (query !== String(chosenDates)) return;
   showError(result.reason);
+  getElement("energy-loading").hidden = true;
   getElement("energy-report").hidden = !result.value;
   nextRefreshTime = Date.now() + (result.value ? REFRESH_INTERVAL_MS : 0);
   if (result.value) renderReport(result.value);
@@ -75,11 +76,21 @@ async function downloadCsv() {
   URL.revokeObjectURL(href);
 }
 
+function loadChosenDates() {
+  getElement("energy-report").hidden = true;
+  getElement("energy-loading").hidden = false;
+  showError(null);
+  loadReport();
+}
+
 form.addEventListener("change", ({ target: { name, value } }) => {
   if (value) chosenDates.set(name, value);
   else chosenDates.delete(name);
-  getElement("energy-report").hidden = true;
-  showError(null);
-  loadReport();
+  loadChosenDates();
+});
+getElement("energy-month").addEventListener("click", () => {
+  chosenDates.set("from", `${new Date().toISOString().slice(0, 7)}-01`);
+  chosenDates.delete("to");
+  loadChosenDates();
 });
 getElement("energy-csv").addEventListener("click", () => downloadCsv().catch(showError));

@@ -2,15 +2,14 @@
 
 import {
   createElement,
-  createSvgElement,
   formatBytes,
   formatLatency,
   formatNumber,
   formatPercent,
   formatState,
-  formatTime,
   formatWatts,
   getElement,
+  renderChart,
 } from "./display.js";
 
 const MAX_LABELLED_SERVER_COUNT = 100;
@@ -31,43 +30,6 @@ function renderCard(id, value, detail, isViolated = false) {
   card.querySelector("strong").textContent = value;
   card.querySelector("p").textContent = detail;
   card.classList.toggle("violated", isViolated);
-}
-
-// Draws one value and its limit for each sample. A null leaves a gap.
-function renderChart(id, samples, { getValue, getLimit, format, isLogarithmic = false }) {
-  const svg = getElement(id).querySelector("svg");
-  const [left, top, right, bottom] = [52, 6, svg.clientWidth - 2, svg.clientHeight - 16];
-  const maximum = Math.max(...samples.flatMap((sample) => [getValue(sample), getLimit(sample)]));
-  const [start, end] = [samples[0], samples.at(-1)].map((sample) => Date.parse(sample.time));
-  const transform = isLogarithmic ? Math.log1p : (value) => value;
-  const scale = (value) => bottom - ((bottom - top) * transform(value)) / transform(maximum || 1);
-
-  function createLine(className, getY) {
-    const commands = samples.map((sample, index) => {
-      if (getY(sample) === null) return "";
-      const x = left + ((right - left) * (Date.parse(sample.time) - start)) / (end - start || 1);
-      const y = scale(getY(sample));
-      const isFirst = index === 0 || getY(samples[index - 1]) === null;
-      return isFirst ? `M${x},${y}h0` : `L${x},${y}`;
-    });
-    return createSvgElement("path", { class: className, d: commands.join("") });
-  }
-  const createLabel = (x, y, anchor, text) =>
-    createSvgElement("text", { x, y, "text-anchor": anchor }, text);
-
-  svg.replaceChildren(
-    createSvgElement("path", { class: "axis", d: `M${left},${top}V${bottom}H${right}` }),
-    createLabel(left - 5, top + 4, "end", format(maximum)),
-    createLabel(left - 5, bottom, "end", "0"),
-    createLabel(left, bottom + 13, "start", formatTime(start)),
-    createLabel(right, bottom + 13, "end", formatTime(end)),
-    createLine("value", getValue),
-    createLine("limit", getLimit),
-  );
-  const limit = getLimit(samples.at(-1));
-  if (isLogarithmic && scale(limit) > top + 12) {
-    svg.append(createLabel(left - 5, scale(limit) + 3, "end", format(limit)));
-  }
 }
 
 function renderPower(power, samples) {

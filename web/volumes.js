@@ -5,22 +5,27 @@ import {
   createName,
   formatBytes,
   formatDateTime,
+  formatSizesInText,
   formatState,
   formatWatts,
   getElement,
   renderEvents,
   renderTable,
 } from "./display.js";
+import { refreshVolumeLatency } from "./latency.js";
 
 export const MAX_VOLUME_COUNT = 500;
+const DEFAULT_ROW_COUNT = 100;
 
 const dialog = getElement("volume-dialog");
 let clusterStatus = null;
-let maxRowCount = 100;
+let maxRowCount = DEFAULT_ROW_COUNT;
 let selectedName = null;
 
 const describeProgress = ({ blocked_reason, repair_status }) =>
-  [blocked_reason, repair_status && `repair ${repair_status}`].filter(Boolean).join("; ");
+  [blocked_reason, repair_status && `repair ${formatSizesInText(repair_status)}`]
+    .filter(Boolean)
+    .join("; ");
 
 const getFilter = () => getElement("volume-filter").value.trim().toLowerCase();
 
@@ -63,7 +68,10 @@ function renderVolumes(volumes) {
   }
   const { count } = clusterStatus.volume_summary;
   getElement("volume-count").textContent = `${rows.length} of ${count} volumes`;
-  getElement("show-all-volumes").hidden = rows.length === matches.length;
+  Object.assign(getElement("show-all-volumes"), {
+    hidden: matches.length <= DEFAULT_ROW_COUNT,
+    textContent: maxRowCount === DEFAULT_ROW_COUNT ? "Show more" : "Show fewer",
+  });
 }
 
 function describeConnections(connections) {
@@ -88,22 +96,21 @@ function describeDisk({ node, index, state, pending_bytes, cause_description, aw
 }
 
 function renderDetails(volume, explanation) {
-  const { watts, always_on_watts, read_count, slow_read_count, stalled_read_count } = explanation;
+  const { watts, always_on_watts, events_start } = explanation;
   const facts = [
     ["State", `${explanation.state}: ${explanation.reason}`],
     ["Status", describeProgress(volume)],
     ["Last woken by", explanation.last_wake_reason],
     ["Volume", `${formatBytes(volume.size_bytes)}, ${volume.class}, managed by ${volume.manager}`],
     ["Power", `${formatWatts(watts)}; ${formatWatts(always_on_watts)} if always on`],
-    [
-      "Slow reads",
-      `${slow_read_count} of ${read_count}; ${stalled_read_count} waited for a spin-up or a boot`,
-    ],
   ];
   renderTable("volume-facts", facts.filter(([, text]) => text));
   renderTable("volume-disks", explanation.disks.map(describeDisk));
   renderTable("volume-connections", describeConnections(volume.connections));
   renderEvents("volume-events", explanation.events);
+  getElement("volume-events-note").textContent = events_start
+    ? `The cluster keeps no event from before ${formatDateTime(events_start)}.`
+    : "";
 }
 
 export async function refreshVolumeDetails() {
@@ -119,9 +126,10 @@ export async function refreshVolumeDetails() {
   if (reason) return;
   renderDetails(...value);
   getElement("volume-details").hidden = false;
+  refreshVolumeLatency(name);
 }
 
-getElement("volumes").addEventListener("click", (event) => {
+function openClickedVolume(event) {
   const button = event.target.closest("tr")?.querySelector("button");
   if (!button) return;
   selectedName = button.title;
@@ -129,9 +137,13 @@ getElement("volumes").addEventListener("click", (event) => {
   getElement("volume-details").hidden = true;
   dialog.showModal();
   refreshVolumeDetails();
-});
+}
+
+getElement("volumes").addEventListener("click", openClickedVolume);
+getElement("slow-volumes").addEventListener("click", openClickedVolume);
+getElement("volume-period").addEventListener("change", () => refreshVolumeLatency(selectedName));
 getElement("volume-filter").addEventListener("input", () => showVolumes());
 getElement("show-all-volumes").addEventListener("click", () => {
-  maxRowCount = Infinity;
+  maxRowCount = maxRowCount === DEFAULT_ROW_COUNT ? MAX_VOLUME_COUNT : DEFAULT_ROW_COUNT;
   showVolumes();
 });

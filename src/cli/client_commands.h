@@ -10,6 +10,7 @@ void AddStatusCommand(Command root);
 void AddEventsCommand(Command root);
 void AddVolumeCommand(Command root);
 void AddExportCommands(Command volume_group);
+void AddLatencyCommand(Command volume_group);
 void AddScheduleCommand(Command root);
 void AddSnapshotCommand(Command root);
 void AddBackupCommand(Command root);

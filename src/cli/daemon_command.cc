@@ -62,6 +62,11 @@ void AddControllerDaemon(Command group) {
   command.AddOption("--api-listen", options.api_listen_address, "Address of the HTTP API.")
       .SetValueName("HOST:PORT")
       .Require();
+  command
+      .AddOption("--dir", options.history_directory,
+                 "Directory for this controller's copy of the latency history. Without it, the "
+                 "controller stores none.")
+      .SetValueName("DIR");
   command.AddOption("--bmc-user", options.bmc_user_name, "Redfish user name.");
   command.AddFlag("--allow-unverified-etcd", options.allows_unverified_etcd,
                   "Accept members that `daemon etcd` does not run. Damage to one can lose data.");

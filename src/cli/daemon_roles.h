@@ -30,6 +30,7 @@ struct NodeDaemonOptions : DaemonOptions {
 
 struct ControllerDaemonOptions : DaemonOptions {
   std::string api_listen_address;
+  std::string history_directory;
   std::string bmc_user_name = BmcCredentials().user_name;
   bool allows_unverified_etcd = false;
 };

@@ -304,6 +304,7 @@ void AddVolumeCommand(Command root) {
   AddNamedCommand(group, "show", ShowVolume, "Show a volume.");
   AddNamedCommand(group, "explain", ExplainVolume,
                   "Show why a volume is awake or asleep, and what it costs.");
+  AddLatencyCommand(group);
   AddSizeOption(AddNamedCommand(group, "resize", ResizeVolume, "Grow a volume."));
   AddClassOption(AddNamedCommand(group, "set-class", SetVolumeClass, "Change a volume's class."),
                  "CLASS")

@@ -21,9 +21,11 @@ class Controller {
   Leader* leader() { return is_leader_ready_ ? leader_.get() : nullptr; }
   // The API of the last known leader, which can be this controller. Empty if there is none.
   const std::string& leader_api_url() const { return election_.leader().record.api_url; }
+  const std::string& leader_address() const { return election_.leader().record.address; }
   // Not empty if the metadata store was rolled back, so that no controller leads.
   const std::string& refusal() const { return election_.refusal(); }
   const std::string& api_url() const { return options_.api_url; }
+  RpcServer& server() { return server_; }
   // The transaction that renews this controller's term. Nothing on a standby.
   std::optional<Transaction> BuildRenewal() const;
 

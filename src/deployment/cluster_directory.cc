@@ -136,8 +136,8 @@ void ClusterDirectory::Delete() const {
 }
 
 std::vector<fs::path> ClusterDirectory::ListStatePaths() const {
-  return {path_ / kTopologyFile, GetConfigPath(), GetCredentialsDirectory(),
-          GetBmcDirectory(),     path_ / "etcd",  path_ / "nodes"};
+  return {path_ / kTopologyFile, GetConfigPath(), GetCredentialsDirectory(), GetBmcDirectory(),
+          path_ / "etcd",        path_ / "nodes", path_ / "controllers"};
 }
 
 fs::path ClusterDirectory::GetDaemonCredentialsDirectory() const {

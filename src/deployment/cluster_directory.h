@@ -60,6 +60,9 @@ class ClusterDirectory {
   std::filesystem::path GetDaemonCredentialsDirectory() const;
   std::filesystem::path GetEtcdCredentialsDirectory() const;
   std::filesystem::path GetBmcDirectory() const { return path_ / "bmc"; }
+  std::filesystem::path GetControllerDirectory(uint32_t index) const {
+    return path_ / "controllers" / std::to_string(index + 1);
+  }
   std::filesystem::path GetEtcdDirectory(uint32_t index) const;
   std::filesystem::path GetNodeDirectory(NodeId node) const;
   std::filesystem::path GetLogPath(const std::string& process_name) const;

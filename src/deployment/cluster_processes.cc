@@ -57,8 +57,9 @@ std::vector<ClusterProcess> ListControllerProcesses(const ClusterDirectory& dire
     processes[index] =
         MakeDaemon(directory, fmt::format("controller{}", index + 1), "controller",
                    directory.GetControllerAddress(index),
-                   {"--api-listen", directory.GetApiAddress(index), "--config",
-                    directory.GetConfigPath(), "--etcd", JoinWithCommas(directory.GetEtcdUrls())});
+                   {"--api-listen", directory.GetApiAddress(index), "--dir",
+                    directory.GetControllerDirectory(index), "--config", directory.GetConfigPath(),
+                    "--etcd", JoinWithCommas(directory.GetEtcdUrls())});
   }
   return processes;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/request_profile.h"
+#include "gateway/volume_sampler.h"
 #include "metadata/records.h"
 #include "metadata/schema.h"
 #include "rpc/volume_messages.h"
@@ -62,6 +63,14 @@ Task<Result<ReadVolumeResponse>> ManagerChannel::FinishAttempt(
   profile.RecordPhase(kReadGatewayQueue, request.age);
   profile.RecordPhase(kReadManagerHop, response_age - request.age - response->handling_time);
   if (response->open_stream != 0) profile.RecordPhase(kReadBarrier, age - response_age);
+  if (sampler_ != nullptr) {
+    const DelayCause cause = age - response_age > response_age
+                                 ? DelayCause::kBarrier
+                                 : FindDelayCause(call, response_age, request.age,
+                                                  response->handling_time, response->delay_cause);
+    sampler_->RecordRequest(volume_, {/*is_write=*/false, request.range.length, age, cause,
+                                      response->disk, response->disk_time});
+  }
   co_return response;
 }
 
@@ -75,6 +84,12 @@ Task<Result<WriteVolumeResponse>> ManagerChannel::FinishAttempt(
   profile.RecordPhase(kWriteTotal, age);
   profile.RecordPhase(kWriteGatewayQueue, request.age);
   profile.RecordPhase(kWriteManagerHop, age - request.age - response->handling_time);
+  if (sampler_ != nullptr) {
+    sampler_->RecordRequest(
+        volume_,
+        {/*is_write=*/true, request.data.size(), age,
+         FindDelayCause(call, age, request.age, response->handling_time, response->delay_cause)});
+  }
   co_return response;
 }
 
@@ -91,6 +106,24 @@ Task<Result<>> ManagerChannel::AwaitBarrier(const ReadVolumeRequest& request, Ca
   if (outcome.is_ready()) co_return outcome.PeekValue();
   co_return MakeError(ErrorCode::kNotManager, "epoch={} of volume {} has ended", request.epoch,
                       volume_);
+}
+
+DelayCause ManagerChannel::FindDelayCause(const CallState& call, Duration latency,
+                                          Duration queue_time, Duration handling_time,
+                                          DelayCause manager_cause) const {
+  const Duration hop_time = latency - queue_time - handling_time;
+  if (handling_time >= std::max(queue_time, hop_time)) return manager_cause;
+  if (hop_time >= queue_time) return DelayCause::kNetwork;
+  if (epoch_start_time_ >= call.issue_time) return DelayCause::kFailover;
+  if (call.was_retried) return DelayCause::kRetry;
+  return attach_time_ >= call.issue_time ? DelayCause::kAttach : DelayCause::kOverlappingWrite;
+}
+
+std::unexpected<Error> ManagerChannel::RecordError(Method method, const Error& error) const {
+  if (sampler_ != nullptr && (method == Method::kReadVolume || method == Method::kWriteVolume)) {
+    sampler_->RecordError(volume_, method == Method::kWriteVolume);
+  }
+  return std::unexpected(error);
 }
 
 bool ManagerChannel::IsFinal(ErrorCode code, const RetryPolicy& policy) {
@@ -114,6 +147,7 @@ std::unexpected<Error> ManagerChannel::MakeTimeoutError() const {
 
 Task<> ManagerChannel::WaitBeforeRetry(ErrorCode code, CallState& call) {
   runtime_.probes.RecordHit("gateway.retry");
+  call.was_retried = true;
   StartRouteRefresh();
   if (code == ErrorCode::kIoError) io_error_retried_.NotifyAll();
   if (code == ErrorCode::kTimeout) {
@@ -145,6 +179,7 @@ Task<> ManagerChannel::RefreshRoute() {
 
 void ManagerChannel::InterruptCalls() {
   route_change_time_ = runtime_.clock.GetTime();
+  epoch_start_time_ = runtime_.model_clock.GetTime();
   route_changed_.NotifyAll();
   for (const CallState& call : calls_) {
     if (call.attempt_completed == nullptr) continue;

@@ -19,6 +19,7 @@ struct RetryPolicy {
 };
 
 class FailoverWatchdog;
+class VolumeSampler;
 
 // Delivers the requests of one volume to its current manager.
 class ManagerChannel : public AutoUnlinkHook {
@@ -32,6 +33,8 @@ class ManagerChannel : public AutoUnlinkHook {
         barrier_(runtime, confirmer) {}
 
   VolumeId volume() const { return volume_; }
+  // `sampler` measures the reads and writes. It may be null.
+  void set_sampler(VolumeSampler* sampler) { sampler_ = sampler; }
   // Notified each time that a request is retried after kIoError.
   WaitQueue& io_error_retried() { return io_error_retried_; }
 
@@ -74,10 +77,13 @@ class ManagerChannel : public AutoUnlinkHook {
       ErrorCode code = ErrorCode::kNotManager;  // If a new route has interrupted the attempt.
       if (attempt.is_ready()) {
         auto response = co_await FinishAttempt(request, attempt, call);
-        if (response || IsFinal(response.error().code, policy)) co_return response;
+        if (response) co_return response;
         code = response.error().code;
+        if (IsFinal(code, policy)) co_return RecordError(Request::kMethod, response.error());
       }
-      if (GetAge(issue_time) >= policy.total_timeout) co_return MakeTimeoutError();
+      if (GetAge(issue_time) >= policy.total_timeout) {
+        co_return RecordError(Request::kMethod, MakeTimeoutError().error());
+      }
       if (request.epoch == epoch_ && !is_deleted_) co_await WaitBeforeRetry(code, call);
     }
     co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted", volume_);
@@ -93,6 +99,7 @@ class ManagerChannel : public AutoUnlinkHook {
     TimePoint start_time;
     TimePoint issue_time;  // Model time.
     Duration attempt_timeout;
+    bool was_retried = false;
     WaitQueue* attempt_completed = nullptr;  // Set while an attempt is in flight.
     GatewayBarrier::Ticket ticket;           // Of the attempt of a read.
   };
@@ -111,6 +118,7 @@ class ManagerChannel : public AutoUnlinkHook {
   template <typename Request>
   auto FinishAttempt(const Request& /*request*/, PendingCall<typename Request::Response> attempt,
                      CallState& /*call*/) {
+    if (Request::kMethod == Method::kAttachVolume) attach_time_ = runtime_.model_clock.GetTime();
     return attempt;
   }
   Task<Result<ReadVolumeResponse>> FinishAttempt(const ReadVolumeRequest& request,
@@ -123,6 +131,10 @@ class ManagerChannel : public AutoUnlinkHook {
   Duration GetAge(TimePoint issue_time) const {
     return runtime_.model_clock.GetTime() - issue_time;
   }
+  // `queue_time` precedes the last attempt, whose response has `handling_time` and `manager_cause`.
+  DelayCause FindDelayCause(const CallState& call, Duration latency, Duration queue_time,
+                            Duration handling_time, DelayCause manager_cause) const;
+  std::unexpected<Error> RecordError(Method method, const Error& error) const;
   static bool IsFinal(ErrorCode code, const RetryPolicy& policy);
   std::unexpected<Error> MakeTimeoutError() const;
   Task<> WaitBeforeRetry(ErrorCode code, CallState& call);
@@ -133,6 +145,7 @@ class ManagerChannel : public AutoUnlinkHook {
   Runtime& runtime_;
   MetadataStore& metadata_;
   FailoverWatchdog& watchdog_;
+  VolumeSampler* sampler_ = nullptr;
   VolumeId volume_;
   GatewayBarrier barrier_;
   Epoch epoch_ = 0;
@@ -141,6 +154,9 @@ class ManagerChannel : public AutoUnlinkHook {
   TimePoint next_refresh_time_ = TimePoint::min();  // The maximum during a refresh.
   Duration last_refresh_latency_{};
   TimePoint route_change_time_;
+  // Model time: the same instant, and the last response to an AttachVolumeRequest.
+  TimePoint epoch_start_time_;
+  TimePoint attach_time_;
   AutoUnlinkList<CallState> calls_;  // Oldest first.
   WaitQueue route_changed_;
   WaitQueue io_error_retried_;

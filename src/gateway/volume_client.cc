@@ -23,12 +23,13 @@ constexpr Duration kEpochPollInterval = 2s;
 class SessionClient final : public VolumeClient {
  public:
   SessionClient(Runtime& runtime, MetadataStore& metadata, std::string gateway_name,
-                std::string_view listener_name)
+                std::string_view listener_name, VolumeSampler* sampler)
       : links_({.runtime = runtime,
                 .metadata = metadata,
                 .describe_sender = [this, gateway_name] { return DescribeGateway(gateway_name); }}),
         runtime_(links_.runtime()),
         metadata_(metadata),
+        sampler_(sampler),
         watchdog_(runtime.clock),
         confirmer_(runtime),
         registry_(runtime, metadata, std::move(gateway_name), listener_name,
@@ -174,6 +175,7 @@ class SessionClient final : public VolumeClient {
         new VolumeSession{.runtime = runtime_,
                           .write_scope = write_scope_,
                           .channel = {runtime_, metadata_, watchdog_, confirmer_, volume}});
+    session->channel.set_sampler(sampler_);
     sessions_by_id_[volume] = session;
     if (poll_scope_.empty()) poll_scope_.Spawn(PollEpochs());
     return session;
@@ -202,6 +204,7 @@ class SessionClient final : public VolumeClient {
   LinkMonitor links_;
   Runtime& runtime_;
   MetadataStore& metadata_;
+  VolumeSampler* sampler_;
   EpochCache epochs_{metadata_};
   FailoverWatchdog watchdog_;
   // Bypasses `links_`: a broken link to a logger fails no request, so no manager needs to move.
@@ -217,11 +220,12 @@ class SessionClient final : public VolumeClient {
 }  // namespace
 
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
-                                               std::string gateway_name,
-                                               std::string listener_name) {
+                                               std::string gateway_name, std::string listener_name,
+                                               VolumeSampler* sampler) {
   if (listener_name.empty()) listener_name = runtime.network.GetLocalAddress();
   if (gateway_name.empty()) gateway_name = runtime.network.GetLocalAddress();
-  return std::make_unique<SessionClient>(runtime, metadata, std::move(gateway_name), listener_name);
+  return std::make_unique<SessionClient>(runtime, metadata, std::move(gateway_name), listener_name,
+                                         sampler);
 }
 
 }  // namespace spindown

@@ -16,6 +16,7 @@
 namespace spindown {
 
 struct VolumeGrants;
+class VolumeSampler;
 
 // One client's connection to one volume. Requests may be concurrent and of any length, and are
 // retried across manager failovers. A range that is empty, not sector-aligned or outside the volume
@@ -110,9 +111,10 @@ class VolumeClient {
 
 // The referenced objects must outlive the VolumeClient. `gateway_name` is unique in the cluster and
 // survives a restart. No two running processes on any hosts have one `listener_name`. If either is
-// empty, the local network address is used.
+// empty, the local network address is used. `sampler` is optional.
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
                                                std::string gateway_name = {},
-                                               std::string listener_name = {});
+                                               std::string listener_name = {},
+                                               VolumeSampler* sampler = nullptr);
 
 }  // namespace spindown

@@ -114,6 +114,7 @@ class VolumeManager {
       }
     }
     if (prepared) {
+      metrics_.set_queue_cause(DelayCause::kSnapshot);
       ServeUnlessFenced(std::move(request), std::move(reply));
     } else {
       reply.Send(ForwardError(prepared));

@@ -111,6 +111,7 @@ enum class DelayCause : uint8_t {
   kSnapshot,
   kReservation,
   kRetry,
+  kAttach,
 };
 
 struct ReadVolumeResponse {

@@ -48,8 +48,11 @@ Json DescribeSaving(const Json& report, std::string_view label, const std::strin
   std::string detail = use;
   if (saving < 1) detail += fmt::format(", against {:.4g} kWh if always on", kwh / (1 - saving));
   const bool is_valid = report.at("failed_gates").empty();
-  detail += is_valid ? "." : ". It counts only if the target and the other checks hold.";
-  return MakeItem(label, fmt::format("{:.1f}%", 100 * saving), detail, saving < 0);
+  const std::vector<std::string> gates = report.at("failed_gates");
+  detail += is_valid ? "."
+                     : fmt::format(". It does not count, because these gates failed: {}.",
+                                   fmt::join(gates, ", "));
+  return MakeItem(label, fmt::format("{:.1f}%", 100 * saving), detail, saving < 0 || !is_valid);
 }
 
 Json DescribeTarget(const Json& report, bool has_window_gate_failed) {

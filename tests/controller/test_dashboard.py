@@ -116,14 +116,43 @@ def test_dashboard_shows_energy_and_the_details_of_a_volume(cluster, browser, tm
     click_element(browser, "#energy-csv")
     paths = wait_until(lambda: list(tmp_path.glob("energy-*.csv")), "the report is downloaded")
     assert "\ncause," in paths[0].read_text()
+    click_element(browser, "#energy-month")
+    first_day = browser.find_element(By.NAME, "from")
+    wait_until(lambda: first_day.get_attribute("value").endswith("-01"), "the month is shown")
+    assert not browser.find_element(By.ID, "energy-loading").is_displayed()
 
     browser.find_element(By.ID, "volume-filter").send_keys("SHA")
     click_element(browser, "#volumes button")
-    wait_for_text(browser, "volume-facts", "Slow reads")
+    wait_for_text(browser, "volume-latency-totals", "Writes 1, 4 KiB; median")
     wait_for_text(browser, "volume-connections", "127.0.0.1")
     wait_for_text(browser, "volume-events", "volume created")
     connection.shutdown()
     assert browser.get_log("browser") == []
+
+
+def test_dashboard_leads_from_the_slowest_volumes_to_the_time_and_cause(cluster, browser):
+    name = "tenant-" + "0" * 50 + "-last"
+    cluster.create_volume(name, "64M", "--preallocate")
+    cluster.run("volume", "sleep", "share")
+    cluster.run("volume", "sleep", name)
+    cluster.connect(name).pread(4096, 0)
+    wait_until(
+        lambda: cluster.run_json("volume", "latency", name)["points"], "the read is recorded"
+    )
+    submit_token(browser, cluster.get_token("read-only"))
+    wait_for_text(browser, "slow-volumes", "spin up, disk")
+    is_clipped_script = """
+    const button = document.querySelector("#slow-volumes button");
+    return button.scrollWidth > button.clientWidth;
+    """
+    assert not browser.execute_script(is_clipped_script)
+    click_element(browser, "#slow-volumes button")
+    wait_for_text(browser, "volume-name", name)
+    wait_for_text(browser, "volume-slow-periods", "s read until")
+    wait_for_text(browser, "volume-latency-totals", "Stalled reads 1, last at")
+    assert browser.find_element(By.CSS_SELECTOR, "#volume-reads .value").get_attribute("d")
+    assert browser.get_log("browser") == []
+    cluster.run("volume", "delete", name, "--force")
 
 
 def test_dashboard_shows_a_dead_gateway_and_leads_to_the_next_leader(start_cluster, tmp_path):

@@ -257,6 +257,8 @@ def test_html_report_opens_with_its_verdict_and_fits_a_phone(tmp_path):
         browser.refresh()
         values = [item.text for item in browser.find_elements("css selector", "#verdict strong")]
         marks = browser.find_elements("css selector", ".violated")
+        first_failure = browser.find_element("css selector", "#verdict .failure").text
+        assert "Disk saving" in first_failure and "violated_window_count" in first_failure
         assert browser.execute_script("return document.documentElement.scrollWidth") == 360
         assert browser.get_log("browser") == []
 

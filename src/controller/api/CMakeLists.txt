@@ -9,7 +9,8 @@ spindown_add_module(controller_api
 
 # Writes each static file as a string literal, which static_files.cc includes.
 foreach(path IN ITEMS docs/openapi.yaml web/index.html web/dashboard.css web/dashboard.js
-                      web/api.js web/display.js web/energy.js web/overview.js web/volumes.js)
+                      web/api.js web/display.js web/energy.js web/latency.js web/overview.js
+                      web/volumes.js)
   cmake_path(GET path FILENAME name)
   file(READ ${PROJECT_SOURCE_DIR}/${path} contents)
   file(CONFIGURE OUTPUT embedded/${name}.inc CONTENT "R\"embedded(@contents@)embedded\"\n" @ONLY)

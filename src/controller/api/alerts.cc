@@ -154,7 +154,7 @@ void AddVolumeAlerts(const LeaderView& view, const VolumeEntry& volume, AlertLis
   const VolumeStatus status = GetVolumeStatus(view, volume);
   const std::string& name = volume.record().name;
   if (!status.blocked_reason.empty() && !WaitsOnlyForSpinUps(view.cluster, volume, status)) {
-    alerts.AddCritical("VolumeBlocked", "Requests are waiting",
+    alerts.AddCritical("VolumeBlocked", "Volumes are blocked",
                        fmt::format("{} ({})", name, status.blocked_reason));
   }
   if (status.redundancy < volume.record().replica_count) {

@@ -152,7 +152,8 @@ Task<HttpResponse> ApiHandler::HandleRequest(HttpRequest request) {
                      .target = *target,
                      .parameters = *MatchPath(route->path, target->path),
                      .body = std::move(request.body),
-                     .is_cancelled = std::move(request.is_cancelled)};
+                     .is_cancelled = std::move(request.is_cancelled),
+                     .history = history_};
   if (const Result<Leader*> leader = call.GetLeader(); !leader && !route->is_served_by_standby) {
     const std::string& url = controller_.leader_api_url();
     if (url.empty() || url == controller_.api_url()) co_return MakeErrorResponse(leader.error());

@@ -34,6 +34,8 @@ class ApiHandler {
   // See VolumeSummarizer::FollowChanges.
   Task<> FollowVolumes(Clock& clock) { return summarizer_.FollowChanges(clock); }
   void SetTokens(ApiTokens tokens) { tokens_ = std::move(tokens); }
+  // `history` must outlive this object.
+  void SetHistory(LatencyHistory& history) { history_ = &history; }
   // The earliest expiry comes first.
   void SetCertificates(std::vector<CertificateExpiryRecord> certificates) {
     certificates_ = std::move(certificates);
@@ -43,6 +45,7 @@ class ApiHandler {
   Controller& controller_;
   const EtcdHealth& etcd_health_;
   ApiTokens tokens_;
+  LatencyHistory* history_ = nullptr;
   VolumeSummarizer summarizer_{controller_};
   std::vector<CertificateExpiryRecord> certificates_;
 };

@@ -120,6 +120,9 @@ void AddNodeMetrics(MetricSet& metrics, const Leader& leader) {
       metrics.AddSample("disk_spin_ups_total", "Spin-ups of a disk.",
                         status.disks[index].spin_up_count,
                         {labels[0], {"disk", std::to_string(index)}});
+      metrics.AddSample("disk_busy_seconds_total", "Time for which a disk has served requests.",
+                        ToSeconds(node.observation.disks[index].busy_time),
+                        {labels[0], {"disk", std::to_string(index)}});
     }
     add("node_failed", "1 if the node has failed.", status.power_state == NodePowerState::kFailed);
     add("node_slow", "1 if the node is avoided as slow.", node.observation.is_slow);

@@ -7,6 +7,9 @@
 namespace spindown {
 namespace {
 
+// From the end of the repair delay. A home that still has no replacement then lacks space.
+constexpr Duration kMaxPlanningTime = 10s;
+
 // Returns a server that is off or booting, and that a copy within `run` needs.
 const NodeEntry* FindAwaitedNode(const ClusterState& cluster, const RunState& run) {
   const NodeEntry* stopped_source = nullptr;
@@ -42,6 +45,7 @@ std::string DescribeUnreplacedDisk(const LeaderView& view, const VolumeRecord& v
         return fmt::format("waits up to {:.0f} s for {} to return", ToSeconds(remaining),
                            FormatNodeName(disk.node));
       }
+      if (has_node_failed && remaining > -kMaxPlanningTime) return "is being planned";
       if (has_node_failed || node.record().off_state.is_lost ||
           view.cluster.GetDiskState(disk) == DiskState::kFailed) {
         return fmt::format("waits for a disk with space to replace disk {} of {}", disk.index,

@@ -12,7 +12,7 @@ std::vector<Route> GetAllRoutes() {
   for (const std::span<const Route> group :
        {GetClusterRoutes(), GetVolumeRoutes(), GetNodeRoutes(), GetPowerRoutes(),
         GetUnlistedRoutes(), GetSettingsRoutes(), GetSnapshotRoutes(), GetScheduleRoutes(),
-        GetStaticFileRoutes()}) {
+        GetLatencyRoutes(), GetStaticFileRoutes()}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

@@ -17,6 +17,7 @@ namespace spindown {
 // Each role includes the previous ones.
 enum class ApiRole : uint8_t { kAnonymous, kReadOnly, kPower, kAdministrator };
 
+class LatencyHistory;
 class VolumeSummarizer;
 
 // An authorized request that matches a Route.
@@ -30,6 +31,7 @@ struct ApiCall {
   std::vector<std::string> parameters;  // The path segments that match placeholders, in order.
   std::string body;
   CancellationCheck is_cancelled;
+  LatencyHistory* history = nullptr;  // Null in a simulation.
 
   // Fails with kNotLeader. The pointer is valid until the next suspension.
   Result<Leader*> GetLeader() const {
@@ -54,6 +56,7 @@ constexpr Route AcceptBody(Route route) {
 }
 
 std::span<const Route> GetClusterRoutes();
+std::span<const Route> GetLatencyRoutes();
 std::span<const Route> GetNodeRoutes();
 std::span<const Route> GetPowerRoutes();
 std::span<const Route> GetScheduleRoutes();

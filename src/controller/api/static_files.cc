@@ -36,6 +36,10 @@ constexpr StaticFile kEnergyScript = {
     kScriptType,
 #include "embedded/energy.js.inc"
 };
+constexpr StaticFile kLatencyScript = {
+    kScriptType,
+#include "embedded/latency.js.inc"
+};
 constexpr StaticFile kOverviewScript = {
     kScriptType,
 #include "embedded/overview.js.inc"
@@ -63,6 +67,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/api.js", kAnonymous, ServeFile<kApiScript>},
     {"GET", "/display.js", kAnonymous, ServeFile<kDisplayScript>},
     {"GET", "/energy.js", kAnonymous, ServeFile<kEnergyScript>},
+    {"GET", "/latency.js", kAnonymous, ServeFile<kLatencyScript>},
     {"GET", "/overview.js", kAnonymous, ServeFile<kOverviewScript>},
     {"GET", "/volumes.js", kAnonymous, ServeFile<kVolumesScript>},
     {"GET", "/v1/openapi.yaml", kAnonymous, ServeFile<kOpenApi>, /*is_served_by_standby=*/true},

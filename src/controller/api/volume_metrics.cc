@@ -7,6 +7,7 @@
 #include "controller/api/request_reader.h"
 #include "controller/api/volume_scan.h"
 #include "controller/api/volume_summary.h"
+#include "controller/history/latency_history.h"
 
 namespace spindown {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 class VolumeFamilies {
  public:
   void AddSample(std::string_view name, std::string_view help, std::string_view labels,
-                 uint64_t value) {
+                 auto value) {
     std::string& text = texts_[name];
     if (text.empty()) {
       text = fmt::format("# HELP spindown_{0} {1}\n# TYPE spindown_{0} {2}\n", name, help,
@@ -84,6 +85,58 @@ void AddRequestCounters(VolumeFamilies& families, std::string_view labels,
   add("volume_written_bytes_total", "Data written by clients.", counters.written_bytes);
 }
 
+void AddLatencyGauges(VolumeFamilies& families, const VolumeEntry& volume,
+                      const VolumeSample& sample) {
+  const std::string& name = volume.record().name;
+  for (const int percentile : {50, 99, 100}) {
+    const std::string labels = fmt::format(R"({{volume="{}",percentile="{}"}})", name, percentile);
+    if (sample.reads.max_microseconds > 0) {
+      families.AddSample("volume_recent_read_latency_seconds", "Read latency in five minutes.",
+                         labels, ToSeconds(sample.reads.GetPercentile(percentile)));
+    }
+    if (sample.writes.max_microseconds > 0) {
+      families.AddSample("volume_recent_write_latency_seconds", "Write latency in five minutes.",
+                         labels, ToSeconds(sample.writes.GetPercentile(percentile)));
+    }
+  }
+  const std::string labels = FormatLabels(volume);
+  families.AddSample("volume_recent_read_bytes", "Data read in five minutes.", labels,
+                     sample.reads.size);
+  families.AddSample("volume_recent_errors", "Failed requests in five minutes.", labels,
+                     sample.reads.error_count + sample.writes.error_count);
+  families.AddSample("volume_recent_disk_seconds", "Time of reads at disks in five minutes.",
+                     labels, static_cast<double>(sample.disk_microseconds) / 1e6);
+  for (const CauseSample& cause : sample.causes) {
+    families.AddSample("volume_recent_delay_seconds",
+                       "Time beyond the latency target in five minutes, by cause.",
+                       fmt::format(R"({{volume="{}",cause="{}"}})", name, FormatEnum(cause.cause)),
+                       static_cast<double>(cause.delay_microseconds) / 1e6);
+  }
+}
+
+// Adds all volumes if they are at most `limit`, and otherwise the slowest ones. A scrape succeeds
+// without the history.
+Task<> AddRecentLatencies(VolumeFamilies& families, const ApiCall& call, uint64_t limit) {
+  constexpr int64_t kMinuteCount = 5;
+  constexpr uint64_t kMaxSlowestCount = 100;
+  if (call.history == nullptr) co_return;
+  const int64_t end_minute = call.history->GetCurrentMinute() + 1;
+  QuerySamplesRequest query{end_minute - kMinuteCount, end_minute, kMinuteCount};
+  const auto& volumes = call.controller.leader()->cluster().volumes();
+  if (volumes.size() <= std::min(limit, QuerySamplesRequest::kMaxPointCount)) {
+    for (const auto& [id, volume] : volumes) query.volumes.push_back(id);
+  } else {
+    query.slowest_count = std::min(limit, kMaxSlowestCount);
+  }
+  const Result<HistoryResult> result = co_await call.history->QueryCopies(query, 1s);
+  const Leader* const leader = call.controller.leader();
+  if (!result || leader == nullptr) co_return;
+  for (const auto& [id, points] : result->volumes) {
+    const VolumeEntry* const volume = leader->cluster().FindVolume(id);
+    if (volume != nullptr) AddLatencyGauges(families, *volume, points.begin()->second);
+  }
+}
+
 }  // namespace
 
 Task<Result<std::string>> FormatVolumeMetrics(const ApiCall& call) {
@@ -114,6 +167,7 @@ Task<Result<std::string>> FormatVolumeMetrics(const ApiCall& call) {
     AddRequestCounters(families, "",
                        call.controller.leader()->cluster().SumVolumeCounters().counters);
   }
+  co_await AddRecentLatencies(families, call, *limit);
   co_return families.Serialize();
 }
 

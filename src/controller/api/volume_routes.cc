@@ -96,13 +96,16 @@ ApiJson ExplainDisks(const LeaderView& view, const VolumeEntry& volume) {
   std::map<DiskId, ApiJson> disks;
   for (const DiskId disk : GetVolumeStatus(view, volume).home_disks) {
     const DiskState state = view.cluster.GetDiskState(disk);
-    disks[disk] = {{"node", FormatNodeName(disk.node)},
-                   {"index", disk.index},
-                   {"state", FormatEnum(IsSlotOff(view.cluster, disk) ? DiskState::kOff : state)},
-                   {"cause", nullptr},
-                   {"cause_description", nullptr},
-                   {"pending_bytes", 0},
-                   {"awake_volumes", ApiJson::array()}};
+    const NodeStatus node = GetNodeStatus(view, view.cluster.nodes().at(disk.node));
+    disks[disk] = {
+        {"node", FormatNodeName(disk.node)},
+        {"index", disk.index},
+        {"state",
+         FormatEnum(disk.index < node.disks.size() ? node.disks[disk.index].state : state)},
+        {"cause", nullptr},
+        {"cause_description", nullptr},
+        {"pending_bytes", 0},
+        {"awake_volumes", ApiJson::array()}};
     if (!IsSpinning(state) && state != DiskState::kSpinningUp) continue;
     const EnergyCause cause = GetEnergyCause(view.planner.plan(), disk, state);
     disks[disk]["cause"] = FormatEnum(cause);
@@ -153,19 +156,23 @@ Result<ApiJson> ViewExplanation(const Leader& leader, const ApiCall& call) {
   }
   const VolumeStatus status = GetVolumeStatus(view, *volume);
   const VolumeReport& report = volume->observation.report;
+  const bool has_dropped_events = !leader.events().empty() && leader.events().front().sequence > 1;
   const VolumePlan* const plan = view.planner.FindVolumePlan(volume->id());
-  return ApiJson{{"name", volume->record().name},
-                 {"state", FormatEnum(status.condition)},
-                 {"reason", plan != nullptr ? plan->reason : "the volume is new"},
-                 {"last_wake_reason", report.last_wake_reason},
-                 {"blocked_reason", status.blocked_reason},
-                 {"watts", watts},
-                 {"always_on_watts", always_on_watts},
-                 {"read_count", report.counters.read_count},
-                 {"stalled_read_count", report.counters.stalled_read_count},
-                 {"slow_read_count", report.counters.slow_read_count},
-                 {"disks", ExplainDisks(view, *volume)},
-                 {"events", DescribeRecentEvents(leader, volume->record().name)}};
+  return ApiJson{
+      {"name", volume->record().name},
+      {"state", FormatEnum(status.condition)},
+      {"reason", plan != nullptr ? plan->reason : "the volume is new"},
+      {"last_wake_reason", report.last_wake_reason},
+      {"blocked_reason", status.blocked_reason},
+      {"watts", watts},
+      {"always_on_watts", always_on_watts},
+      {"read_count", report.counters.read_count},
+      {"stalled_read_count", report.counters.stalled_read_count},
+      {"slow_read_count", report.counters.slow_read_count},
+      {"disks", ExplainDisks(view, *volume)},
+      {"events", DescribeRecentEvents(leader, volume->record().name)},
+      {"events_start",
+       has_dropped_events ? ApiJson(FormatApiTime(leader.events().front().time)) : ApiJson()}};
 }
 
 Task<Result<HttpResponse>> CreateVolume(const ApiCall& call) {

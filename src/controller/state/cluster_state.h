@@ -108,6 +108,8 @@ struct VolumeEntry {
   // The last report with a loaded VolumeState was built after this time.
   std::optional<TimePoint> loaded_report_time;
   uint64_t change_count = 0;  // Of each VolumeChange except kActivity.
+  // `volume sleep` keeps it awake until its writes are reclaimed. That is no wake-up.
+  bool is_preparing_sleep = false;
 
   // False until the manager of the current epoch has loaded the volume and reported it.
   bool has_loaded_report() const { return observation.report.record_revision != 0; }

@@ -114,7 +114,8 @@ void Planner::SetVolumePlan(VolumeId id, std::optional<VolumePlan> plan) {
   const VolumePlan* const previous = FindVolumePlan(id);
   if (const VolumeEntry* const volume = cluster_.FindVolume(id)) {
     cluster_.MarkVolumeChanged(id, VolumeChange::kPlan);
-    if (previous != nullptr && previous->power_state != plan->power_state) {
+    if (previous != nullptr && previous->power_state != plan->power_state &&
+        !(volume->is_preparing_sleep && plan->power_state == VolumePowerState::kActive)) {
       events_.RecordEvent(kEventTypes[std::to_underlying(plan->power_state)], volume->record().name,
                           std::string(plan->reason));
     }

@@ -76,8 +76,11 @@ Task<Result<>> SleepService::SleepVolume(VolumeId id) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has the class latency, which never sleeps",
                         (*volume)->record().name);
   }
+  (*volume)->is_preparing_sleep = true;
   co_await ReclaimEarlierWrites(id);
-  if (Result<> set = co_await SetCommand(id, true); !set) co_return set;
+  const Result<> set = co_await SetCommand(id, true);
+  if (VolumeEntry* const entry = cluster_.FindVolume(id)) entry->is_preparing_sleep = false;
+  if (!set) co_return set;
   Result<> slept =
       co_await WaitForVolume(view_, planner_, id, "go to sleep",
                              environment_.ToClockDuration(kSleepTimeout) + kVolumeWaitSlack,

@@ -25,7 +25,7 @@ class NbdServer {
         clock_(options.runtime.clock),
         config_(options.config.gateway),
         volumes_(MakeVolumeClient(options.runtime, options.metadata, options.gateway_name,
-                                  options.listener_name)),
+                                  options.listener_name, options.sampler)),
         exports_(clock_, options.metadata, *volumes_),
         shared_buffer_(clock_, config_.buffer_size) {}
 

@@ -12,6 +12,8 @@
 
 namespace spindown {
 
+class VolumeSampler;
+
 // The referenced objects must outlive the task.
 struct NbdServerOptions {
   Runtime& runtime;
@@ -24,6 +26,7 @@ struct NbdServerOptions {
   // See MakeVolumeClient.
   std::string gateway_name;
   std::string listener_name;
+  VolumeSampler* sampler = nullptr;
 };
 
 // Serves every volume as an export. Never completes; destroying the task closes the connections.

@@ -13,6 +13,9 @@ namespace spindown::manager {
 struct ReadResources {
   ReadMemory::Reservation memory;
   Semaphore::Permit miss_slot;
+  // Results: the source with the longest handling time, and that time.
+  DiskId slowest_disk;
+  Duration disk_time{};
 };
 
 // One read of a volume's contents, for a client or for a background copy. Each sector of the result

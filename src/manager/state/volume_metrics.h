@@ -6,6 +6,7 @@
 
 #include "base/config/config.h"
 #include "rpc/control_messages.h"
+#include "rpc/volume_messages.h"
 
 namespace spindown::manager {
 
@@ -16,8 +17,15 @@ class VolumeMetrics {
 
   uint64_t written_bytes() const { return counters_.written_bytes; }
 
+  // Why a request has last waited before it was served. It stands for every such wait.
+  DelayCause queue_cause() const { return queue_cause_; }
+  void set_queue_cause(DelayCause cause) { queue_cause_ = cause; }
+
   void CountWrittenBytes(uint64_t size) { counters_.written_bytes += size; }
-  void CountLimitedRequest() { ++counters_.limited_request_count; }
+  void CountLimitedRequest() {
+    ++counters_.limited_request_count;
+    queue_cause_ = DelayCause::kRateLimit;
+  }
   void CountWrite() { ++counters_.write_count; }
   void CountHomeRead() { ++counters_.home_read_count; }
   void CountRunRead(size_t run_index) {
@@ -45,6 +53,7 @@ class VolumeMetrics {
  private:
   const PolicyConfig& policy_;
   VolumeCounters counters_;
+  DelayCause queue_cause_ = DelayCause::kFailover;
   decltype(VolumeReport::read_latency_counts) read_latency_counts_{};
   std::vector<uint32_t> run_read_counts_;
 };
