@@ -163,10 +163,7 @@ class PlanningPolicy final : public PowerPolicy {
     UpdateCycleBudgets(model_);
     LearnUsage(model_);
     RunPasses();
-    const LogAssignment previous_logs =
-        std::exchange(model_.decisions.logs, log_planner_.PlanLogPairs(model_));
-
-    UpdateVolumePlans(previous_logs);
+    UpdateVolumePlans();
     plan_.shed_reserve = model_.decisions.reserve.nodes;
     plan_.cap_obstacle = model_.decisions.cap.blocked_reason;
     plan_.is_hard_cap_reached = IsHardCapReached(model_);
@@ -176,13 +173,17 @@ class PlanningPolicy final : public PowerPolicy {
     return plan_;
   }
 
-  void UpdateVolumePlans(const LogAssignment& previous_logs) {
+  void UpdateVolumePlans() {
     if (model_.is_full_plan) {
       plan_.volumes.EraseIf(
           [&](const auto& entry) { return !model_.volumes.contains(entry.first); });
     }
     plan_.updated_volumes.reset();
-    if (manager_planner_.PlanManagers(model_, plan_)) {
+    const bool are_all_planned = manager_planner_.PlanManagers(model_, plan_);
+    const auto get_manager = [&](const VolumeModel& volume) { return GetManager(volume); };
+    const LogAssignment previous_logs = std::exchange(
+        model_.decisions.logs, log_planner_.PlanLogPairs(model_, get_manager, are_all_planned));
+    if (are_all_planned) {
       for (const auto& [id, volume] : model_.volumes) CopyVolumePlan(volume);
       return;
     }
@@ -244,7 +245,11 @@ class PlanningPolicy final : public PowerPolicy {
     plan.power_state = is_capped ? VolumePowerState::kSleeping : state.power_state;
     plan.reason = is_capped ? "a power cap keeps its servers off" : state.reason;
     plan.log_pairs = model_.decisions.logs.GetPairs(volume.id);
-    if (IsManagerHeld(model_, volume)) plan.manager = volume.manager;
+    plan.manager = GetManager(volume);
+  }
+
+  NodeId GetManager(const VolumeModel& volume) const {
+    return IsManagerHeld(model_, volume) ? volume.manager : plan_.volumes.at(volume.id).manager;
   }
 
   ClusterModel model_;

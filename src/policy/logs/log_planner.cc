@@ -321,13 +321,14 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
 
 }  // namespace
 
-LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
+LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model, const ManagerLookup& get_manager, bool are_all_managers_planned) {
   LogAssignment result;
-  UpdateLoads(model);
+  UpdateLoads(model, get_manager, are_all_managers_planned);
   if (!std::exchange(has_planned_, true) && !groups_.empty()) InheritAssignments(model);
-  if (!model.IsWithin(inheritance_time_, kRateLearningTime)) inherited_group_counts_.clear();
+  const bool are_loads_known = !model.IsWithin(inheritance_time_, kRateLearningTime);
+  if (are_loads_known) inherited_group_counts_.clear();
   ResizeGroups(model);
-  AssignVolumes();
+  assigner_.AssignVolumes(loads_, groups_.size(), are_loads_known);
   const std::vector<std::vector<LogPair>> group_pairs = UpdateGroups(model, result);
 
   const bool logs_on_homes = model.kind == PolicyKind::kIdleTimeout;
@@ -344,8 +345,8 @@ LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model) {
       result.pair_lists.push_back(std::move(pairs));
       continue;
     }
-    const size_t first_index =
-        group_pairs[group_indexes_.at(id)].empty() ? 0 : group_indexes_.at(id);
+    const size_t assigned_index = assigner_.GetGroupIndex(id);
+    const size_t first_index = group_pairs[assigned_index].empty() ? 0 : assigned_index;
     // A volume overflows into further groups if it fills logs faster than its group replaces them,
     // or if a burst would saturate both of the group's pairs.
     const double load = std::max(volume.space_load, volume.load / kPairsPerGroup);
@@ -406,7 +407,7 @@ void LogPlanner::InheritAssignments(const ClusterModel& model) {
     const auto first = std::ranges::find_if(indexes, [&](size_t index) {
       return !indexes.contains((index + groups_.size() - 1) % groups_.size());
     });
-    group_indexes_[id] = first == indexes.end() ? 0 : *first;
+    assigner_.RestoreAssignment(id, first == indexes.end() ? 0 : *first);
     if (indexes.size() > 1) inherited_group_counts_[id] = indexes.size();
   }
 }
@@ -483,12 +484,12 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
   return group_pairs;
 }
 
-void LogPlanner::UpdateLoads(const ClusterModel& model) {
+void LogPlanner::UpdateLoads(const ClusterModel& model, const ManagerLookup& get_manager, bool updates_all) {
   const auto update_load = [&](const VolumeModel& volume) {
-    loads_[volume.id] = {GetVolumeLoad(model, volume), GetSpaceLoad(volume)};
+    loads_[volume.id] = {GetVolumeLoad(model, volume), GetSpaceLoad(volume), get_manager(volume)};
   };
   const double log_size = EstimateUsableLogSize(model);
-  if (std::exchange(usable_log_size_, log_size) != log_size || model.is_full_plan ||
+  if (std::exchange(usable_log_size_, log_size) != log_size || updates_all || model.is_full_plan ||
       !model.uses_summaries) {
     loads_.clear();
     for (const auto& [id, volume] : model.volumes) update_load(volume);
@@ -534,29 +535,6 @@ void LogPlanner::ResizeGroups(const ClusterModel& model) {
   const size_t count =
       std::min(std::clamp(groups_.size(), minimum, maximum), disk_count / (2 * kGroupSize));
   groups_.resize(std::max<size_t>(1, count));
-}
-
-void LogPlanner::AssignVolumes() {
-  group_indexes_.EraseIf([&](const auto& entry) {
-    return !loads_.contains(entry.first) || entry.second >= groups_.size();
-  });
-  for (LogGroup& group : groups_) group.load = 0;
-  for (const auto& [id, index] : group_indexes_) groups_[index].load += loads_.at(id).load;
-
-  for (const auto& [id, volume] : loads_) {
-    const auto assigned = group_indexes_.find(id);
-    if (assigned != group_indexes_.end() && groups_[assigned->second].load <= 1) continue;
-    const double load = volume.load;
-    const auto lightest = std::ranges::min_element(groups_, {}, &LogGroup::load);
-    if (assigned != group_indexes_.end()) {
-      LogGroup& current = groups_[assigned->second];
-      // Compares the load of the other volumes, so that two busy ones are separated too.
-      if (lightest->load >= (current.load - load) * kParameters.logs.shrink_load) continue;
-      current.load -= load;
-    }
-    lightest->load += load;
-    group_indexes_[id] = lightest - groups_.begin();
-  }
 }
 
 }  // namespace spindown

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "policy/cluster_model.h"
+#include "policy/logs/log_group_assigner.h"
 
 namespace spindown {
 
@@ -14,7 +16,11 @@ namespace spindown {
 // nodes: an active pair, and spares that take over when it fails or fills.
 class LogPlanner {
  public:
-  LogAssignment PlanLogPairs(const ClusterModel& model);
+  using ManagerLookup = std::function<NodeId(const VolumeModel&)>;
+
+  // Unless `are_all_managers_planned`, only those of model.updated_volumes may have changed.
+  LogAssignment PlanLogPairs(const ClusterModel& model, const ManagerLookup& get_manager,
+                             bool are_all_managers_planned);
   std::vector<LogGroupRecord> ListGroups() const;
   // Precedes the first plan, which assigns each volume to the group that has its open streams.
   void RestoreGroups(std::span<const LogGroupRecord> groups);
@@ -24,23 +30,16 @@ class LogPlanner {
     std::vector<DiskId> disks;
     // In a group on three nodes: a further disk, so that a burst can use two disjoint pairs.
     std::optional<DiskId> stripe_disk;
-    double load = 0;  // As a share of what one group should take.
     std::optional<TimePoint> change_time;
     std::optional<TimePoint> failure_time;  // Of the last node in a member's failure domain.
   };
 
-  struct VolumeLoad {
-    double load = 0;
-    double space_load = 0;
-  };
-
-  void UpdateLoads(const ClusterModel& model);
+  void UpdateLoads(const ClusterModel& model, const ManagerLookup& get_manager, bool updates_all);
   // Both are shares of what one group should take.
   double GetSpaceLoad(const VolumeModel& volume) const;
   double GetVolumeLoad(const ClusterModel& model, const VolumeModel& volume) const;
   void InheritAssignments(const ClusterModel& model);
   void ResizeGroups(const ClusterModel& model);
-  void AssignVolumes();
   void RecordFailures(const ClusterModel& model);
   static bool MustKeepMembers(const ClusterModel& model, const LogGroup& group);
   // Selects the disks of each group, and returns its log pairs.
@@ -48,8 +47,8 @@ class LogPlanner {
 
   double usable_log_size_ = 0;
   std::vector<LogGroup> groups_;
-  VolumeMap<VolumeLoad> loads_;  // Of every volume.
-  VolumeMap<size_t> group_indexes_;
+  VolumeMap<LogGroupAssigner::Volume> loads_;  // Of every volume.
+  LogGroupAssigner assigner_;
   std::set<NodeId> failed_nodes_;  // As of the previous plan.
   bool has_planned_ = false;
   // The time of the first plan, if it started from restored groups. Write rates and steady volumes
