@@ -104,8 +104,16 @@ Task<Result<>> ManagerChannel::AwaitBarrier(const ReadVolumeRequest& request, Ca
   }
   call.attempt_completed = nullptr;
   if (outcome.is_ready()) co_return outcome.PeekValue();
-  co_return MakeError(ErrorCode::kNotManager, "epoch={} of volume {} has ended", request.epoch,
-                      volume_);
+  co_return MakeEpochEndedError(request.epoch);
+}
+
+std::unexpected<Error> ManagerChannel::MakeEpochEndedError(Epoch epoch) const {
+  return MakeError(ErrorCode::kNotManager, "epoch={} of volume {} has ended", epoch, volume_);
+}
+
+std::unexpected<Error> ManagerChannel::MakeRouteError(Epoch request_epoch) const {
+  if (!is_deleted_) return MakeEpochEndedError(request_epoch);
+  return MakeError(ErrorCode::kNotFound, "volume {} was deleted", volume_);
 }
 
 DelayCause ManagerChannel::FindDelayCause(const CallState& call, Duration latency,
@@ -120,7 +128,9 @@ DelayCause ManagerChannel::FindDelayCause(const CallState& call, Duration latenc
 }
 
 std::unexpected<Error> ManagerChannel::RecordError(Method method, const Error& error) const {
-  if (sampler_ != nullptr && (method == Method::kReadVolume || method == Method::kWriteVolume)) {
+  // The caller resends a write after kOutOfOrder.
+  if (sampler_ != nullptr && error.code != ErrorCode::kOutOfOrder &&
+      (method == Method::kReadVolume || method == Method::kWriteVolume)) {
     sampler_->RecordError(volume_, method == Method::kWriteVolume);
   }
   return std::unexpected(error);
@@ -135,6 +145,8 @@ bool ManagerChannel::IsFinal(ErrorCode code, const RetryPolicy& policy) {
     case ErrorCode::kIoError:
     case kRecoverableLossError:
       return policy.is_io_error_final;
+    case ErrorCode::kOutOfOrder:
+      return policy.is_bound_to_epoch;
     default:
       return false;
   }

@@ -16,6 +16,9 @@ struct RetryPolicy {
   // From this age of the request, it fails within one attempt timeout. Model time.
   Duration total_timeout = Duration::max();
   bool is_io_error_final = false;
+  // The request goes only to the epoch that it names. The call fails with kNotManager once the
+  // route has another one, and kOutOfOrder is final.
+  bool is_bound_to_epoch = false;
 };
 
 class FailoverWatchdog;
@@ -35,6 +38,8 @@ class ManagerChannel : public AutoUnlinkHook {
   VolumeId volume() const { return volume_; }
   // `sampler` measures the reads and writes. It may be null.
   void set_sampler(VolumeSampler* sampler) { sampler_ = sampler; }
+  Runtime& runtime() const { return runtime_; }
+  Epoch epoch() const { return epoch_; }
   // Notified each time that a request is retried after kIoError.
   WaitQueue& io_error_retried() { return io_error_retried_; }
 
@@ -57,7 +62,7 @@ class ManagerChannel : public AutoUnlinkHook {
     CallState call(runtime_.clock.GetTime(), issue_time, policy.first_attempt_timeout);
     RegisterCall(call);
     request.volume = volume_;
-    while (!is_deleted_) {
+    while (CanAttempt(request.epoch, policy)) {
       request.epoch = epoch_;
       PrepareAttempt(request, call);
       const auto attempt =
@@ -86,7 +91,7 @@ class ManagerChannel : public AutoUnlinkHook {
       }
       if (request.epoch == epoch_ && !is_deleted_) co_await WaitBeforeRetry(code, call);
     }
-    co_return MakeError(ErrorCode::kNotFound, "volume {} was deleted", volume_);
+    co_return MakeRouteError(request.epoch);
   }
 
  private:
@@ -135,8 +140,13 @@ class ManagerChannel : public AutoUnlinkHook {
   DelayCause FindDelayCause(const CallState& call, Duration latency, Duration queue_time,
                             Duration handling_time, DelayCause manager_cause) const;
   std::unexpected<Error> RecordError(Method method, const Error& error) const;
+  bool CanAttempt(Epoch request_epoch, const RetryPolicy& policy) const {
+    return !is_deleted_ && (!policy.is_bound_to_epoch || request_epoch == epoch_);
+  }
   static bool IsFinal(ErrorCode code, const RetryPolicy& policy);
   std::unexpected<Error> MakeTimeoutError() const;
+  std::unexpected<Error> MakeEpochEndedError(Epoch epoch) const;
+  std::unexpected<Error> MakeRouteError(Epoch request_epoch) const;
   Task<> WaitBeforeRetry(ErrorCode code, CallState& call);
   void StartRouteRefresh();
   Task<> RefreshRoute();

@@ -17,6 +17,7 @@ UnresolvedWrites::Entry::~Entry() {
     part = part->second.write == this ? parts.erase(part) : std::next(part);
   }
   resolved_.SetValue({});
+  changed_.NotifyAll();
 }
 
 bool UnresolvedWrites::Entry::HasConflict() {
@@ -28,7 +29,7 @@ std::vector<UnresolvedWrites::Resolution> UnresolvedWrites::ListConflicts(ByteRa
   std::vector<Resolution> conflicts;
   for (auto part = parts_.upper_bound(range.offset);
        part != parts_.end() && part->second.offset < range.end(); ++part) {
-    conflicts.push_back(part->second.write->resolved_.GetFuture());
+    conflicts.push_back({part->second.write->resolved_.GetFuture(), part->second.write});
   }
   return conflicts;
 }

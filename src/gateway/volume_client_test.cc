@@ -12,6 +12,8 @@ constexpr ByteRange kFirstSector{0, kSectorSize};
 Payload MakeData(char value, size_t size = kSectorSize) {
   return Payload::FromBytes(std::string(size, value));
 }
+// An overlapping write waits in the gateway for a write of this size.
+constexpr uint64_t kSplitWriteSize = 2 * kMaxVolumeRequestSize;
 
 class VolumeClientTest : public testing::Test, public FakeCluster {
  protected:
@@ -65,18 +67,57 @@ TEST_F(VolumeClientTest, LargeRequestsAreSplitAndReassembled) {
   EXPECT_EQ(received_reads.size(), 3);
 }
 
-TEST_F(VolumeClientTest, OnlyOverlappingRequestsWaitForAnUnresolvedWrite) {
+TEST_F(VolumeClientTest, OverlappingWriteThatArrivesFirstIsResentAfterItsPredecessor) {
   write_delay = 1s;
   const auto slow = connection->Write(0, MakeData('a', 2 * kSectorSize));
   world.RunFor(100ms);
   write_delay = 0s;
-  connection->Write(0, MakeData('b'));
+  const auto overlapping = connection->Write(0, MakeData('b'));
   ASSERT_TRUE(Await(connection->Write(2 * kSectorSize, MakeData('c'))));
-  EXPECT_FALSE(slow.is_ready());
-  EXPECT_EQ(received_writes.size(), 2);
+  EXPECT_FALSE(slow.is_ready() || overlapping.is_ready());
+  EXPECT_EQ(received_writes.size(), 3);
   EXPECT_EQ(received_writes.back().resolved_below, 0);
   EXPECT_EQ(ReadFirstByte(*connection), 'b');
-  EXPECT_EQ(received_writes.back().resolved_below, 2);
+  EXPECT_EQ(received_writes.size(), 4);
+  EXPECT_EQ(received_writes.back().resolved_below, 1);
+}
+
+TEST_F(VolumeClientTest, OverlappingWritesShareOneRoundTrip) {
+  write_delay = 1s;
+  for (char byte = 'a'; byte < 'z'; ++byte) connection->Write(0, MakeData(byte));
+  EXPECT_TRUE(Await(connection->Write(0, MakeData('z')), 1500ms));
+  EXPECT_EQ(ReadFirstByte(*connection), 'z');
+}
+
+TEST_F(VolumeClientTest, NextManagerGetsNoSectorThatALaterWriteHasReplaced) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('0'))));
+  world.fabric().PartitionOneWay("manager1:1", "gateway:1");
+  const std::array writes = {connection->Write(0, MakeData('a', 6 * kSectorSize)),
+                             connection->Write(kSectorSize, MakeData('b', 2 * kSectorSize)),
+                             connection->Write(kSectorSize, MakeData('c')),
+                             connection->Write(4 * kSectorSize, MakeData('d'))};
+  world.RunFor(1s);
+  received_writes.clear();
+  StartManager();
+  for (const auto& write : writes) EXPECT_TRUE(Await(write));
+  std::string sectors(6, '-');
+  for (const WriteVolumeRequest& request : received_writes) {
+    ASSERT_EQ(request.range.length, kSectorSize);
+    sectors[request.range.offset / kSectorSize] = request.data.ToString().front();
+  }
+  EXPECT_EQ(sectors, "acbada");
+  EXPECT_EQ(received_writes.size(), sectors.size());
+}
+
+TEST_F(VolumeClientTest, ReplacedWriteFailsIfTheNextManagerRefusesItsSuccessor) {
+  ASSERT_TRUE(Await(connection->Write(0, MakeData('0'))));
+  KillManager();
+  const auto first = connection->Write(0, MakeData('a'));
+  const auto second = connection->Write(0, MakeData('b'));
+  write_error = ErrorCode::kNoSpace;
+  StartManager();
+  EXPECT_TRUE(HasError(Await(first), ErrorCode::kNoSpace));
+  EXPECT_TRUE(HasError(Await(second), ErrorCode::kNoSpace));
 }
 
 TEST_F(VolumeClientTest, RequestsToPausedManagerFollowTheNewEpoch) {
@@ -124,7 +165,7 @@ TEST_F(VolumeClientTest, SlowRequestsToARunningManagerAreSentOnce) {
 
 TEST_F(VolumeClientTest, WriteThatAwaitedAnOverlappingOnePrecedesLaterWrites) {
   write_delay = 1min;
-  const auto first = connection->Write(0, MakeData('a'));
+  const auto first = connection->Write(0, MakeData('a', kSplitWriteSize));
   const auto second = connection->Write(0, MakeData('b'));
   world.RunFor(1s);
   for (uint64_t index = 1; index < 40'000; ++index) {
@@ -269,7 +310,7 @@ TEST_F(VolumeClientTest, StaleConnectionCannotWriteAfterItsGatewayTakesTheVolume
 
 TEST_F(VolumeClientTest, ClosingDropsUnsentWritesAndResolvesSentOnes) {
   write_delay = 1s;
-  const auto sent = connection->Write(0, MakeData('a'));
+  const auto sent = connection->Write(0, MakeData('a', kSplitWriteSize));
   const auto unsent = connection->Write(0, MakeData('b'));
   world.RunFor(100ms);
   connection.reset();
@@ -331,7 +372,7 @@ TEST_F(VolumeClientTest, ClientCanBeDestroyedWithRequestsInFlight) {
 TEST_F(VolumeClientTest, ReadBehindADroppedWriteStillWaitsForTheSentOne) {
   const auto reader = OpenVolume(gateway);
   write_delay = 2s;
-  connection->Write(0, MakeData('a'));
+  connection->Write(0, MakeData('a', kSplitWriteSize));
   connection->Write(0, MakeData('b'));
   world.RunFor(100ms);
   connection.reset();
@@ -341,11 +382,11 @@ TEST_F(VolumeClientTest, ReadBehindADroppedWriteStillWaitsForTheSentOne) {
 TEST_F(VolumeClientTest, DroppedWriteEndsBeforeItsConflict) {
   const auto reader = OpenVolume(gateway);
   write_delay = 1min;
-  const auto sent_write = connection->Write(0, MakeData('a'));
-  connection->Write(0, MakeData('b', 2 * kSectorSize));
+  const auto sent_write = connection->Write(0, MakeData('a', kSplitWriteSize));
+  connection->Write(kSplitWriteSize - kSectorSize, MakeData('b', 2 * kSectorSize));
   world.RunFor(100ms);
   connection.reset();
-  EXPECT_TRUE(Await(reader->Read({kSectorSize, kSectorSize})).value().IsAllZeros());
+  EXPECT_TRUE(Await(reader->Read({kSplitWriteSize, kSectorSize})).value().IsAllZeros());
   EXPECT_FALSE(sent_write.is_ready());
 }
 

@@ -166,6 +166,9 @@ struct WriteVolumeRequest {
   ByteRange range;
   Payload data;  // Empty for trim and write-zeroes, whose `range` has no size limit.
   uint64_t fence_token = 0;
+  // Overlaps an unresolved write. kOutOfOrder unless the manager has received or forgotten every
+  // lower ID.
+  bool follows_lower_ids = false;
 
   uint64_t GetDataSize() const { return data.size(); }
 };

@@ -94,6 +94,10 @@ Task<Result<WriteVolumeResponse>> FakeCluster::HandleRequest(WriteVolumeRequest 
     co_return MakeError(ErrorCode::kDetached, "stale connection");
   }
   if (write_error) co_return MakeError(*write_error, "injected error");
+  for (uint64_t id = request.resolved_below; request.follows_lower_ids && id < request.write_id;
+       ++id) {
+    if (!applied_write_ids_.contains(id)) co_return MakeError(ErrorCode::kOutOfOrder, "early");
+  }
   if (!applied_write_ids_.insert(request.write_id).second) co_return WriteVolumeResponse{};
   sectors_.erase(sectors_.lower_bound(request.range.offset),
                  sectors_.lower_bound(request.range.end()));

@@ -55,6 +55,21 @@ TEST_F(WritePathTest, LateDuplicateDoesNotOverwriteItsSuccessor) {
   EXPECT_EQ(GetReport().counters.write_count, 3);
 }
 
+TEST_F(WritePathTest, OverlappingWriteIsRefusedUntilEveryLowerIdHasArrived) {
+  StartCluster();
+  const WriteVolumeRequest first = MakeWrite(kBlock, 'a');
+  WriteVolumeRequest second = MakeWrite({0, 1024}, 'b');
+  second.resolved_below = first.write_id;
+  second.follows_lower_ids = true;
+  EXPECT_TRUE(HasError(Call(second), ErrorCode::kOutOfOrder));
+  EXPECT_EQ(Read(kBlock), "00000000");
+
+  auto first_call = Send(first);
+  EXPECT_TRUE(Call(second));
+  EXPECT_TRUE(world_.RunToCompletion(std::move(first_call)));
+  EXPECT_EQ(Read(kBlock), "bbaaaaaa");
+}
+
 TEST_F(WritePathTest, AttachmentFencesLowerConnectionNumbersAcrossAFailover) {
   StartCluster();
   const AttachVolumeRequest idle{.connection_number = Call(OpenVolumeRequest{})->connection_number};

@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "base/random.h"
 #include "policy/parameters.h"
 
 namespace spindown {
@@ -42,7 +43,7 @@ class LogGroupAssignerTest : public testing::Test {
 
   // Raises the loads in steps, to a log-normal distribution with a total of about 12.
   void StartWrites() {
-    std::mt19937 generator(1);
+    Random generator(1);
     std::lognormal_distribution distribution(-7.5, 1.2);
     std::map<VolumeId, double> loads;
     for (const auto& [id, volume] : volumes_) loads[id] = distribution(generator);

@@ -321,7 +321,8 @@ std::vector<LogPair> BuildHomePairs(const ClusterModel& model, const VolumeModel
 
 }  // namespace
 
-LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model, const ManagerLookup& get_manager, bool are_all_managers_planned) {
+LogAssignment LogPlanner::PlanLogPairs(const ClusterModel& model, const ManagerLookup& get_manager,
+                                       bool are_all_managers_planned) {
   LogAssignment result;
   UpdateLoads(model, get_manager, are_all_managers_planned);
   if (!std::exchange(has_planned_, true) && !groups_.empty()) InheritAssignments(model);
@@ -484,7 +485,8 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
   return group_pairs;
 }
 
-void LogPlanner::UpdateLoads(const ClusterModel& model, const ManagerLookup& get_manager, bool updates_all) {
+void LogPlanner::UpdateLoads(const ClusterModel& model, const ManagerLookup& get_manager,
+                             bool updates_all) {
   const auto update_load = [&](const VolumeModel& volume) {
     loads_[volume.id] = {GetVolumeLoad(model, volume), GetSpaceLoad(volume), get_manager(volume)};
   };
