@@ -11,12 +11,13 @@ void EpochFence::RaiseEpoch(VolumeId volume, Epoch epoch) {
   fence.epoch = std::max(fence.epoch, epoch);
 }
 
-bool EpochFence::IsAdmitted(const ManagerHeader& header) const {
+bool EpochFence::IsAdmitted(const ManagerHeader& header, const void* log) const {
   const auto entry = volumes_.find(header.volume);
   if (header.node != node_ || header.boot_id != boot_id_ || entry == volumes_.end()) return false;
   const VolumeFence& fence = entry->second;
+  const auto* const writes = std::ranges::find(fence.writes, log, &LogWrites::log);
   return header.epoch == fence.epoch &&
-         (fence.write_count == 0 || fence.write_epoch == header.epoch);
+         (writes == fence.writes.end() || writes->epoch == header.epoch);
 }
 
 Result<> EpochFence::CheckReceiver(NodeId node, BootId boot_id) const {
@@ -45,10 +46,10 @@ Result<ConfirmEpochsResponse> EpochFence::ConfirmEpochs(const ConfirmEpochsReque
   return response;
 }
 
-Task<Result<>> EpochFence::Admit(ManagerHeader header) {
+Task<Result<>> EpochFence::Admit(ManagerHeader header, const void* log) {
   if (Result<> checked = CheckReceiver(header.node, header.boot_id); !checked) co_return checked;
   RaiseEpoch(header.volume, header.epoch);
-  while (!IsAdmitted(header)) {
+  while (!IsAdmitted(header, log)) {
     VolumeFence& fence = volumes_[header.volume];  // Moves when the table grows.
     if (header.epoch < fence.epoch) {
       co_return MakeError(ErrorCode::kFenced, "epoch={} of volume {} is below epoch {}",
@@ -59,17 +60,21 @@ Task<Result<>> EpochFence::Admit(ManagerHeader header) {
   co_return {};
 }
 
-EpochFence::WriteGuard EpochFence::BeginWrite(const ManagerHeader& header) {
+EpochFence::WriteGuard EpochFence::BeginWrite(const ManagerHeader& header, const void* log) {
   VolumeFence& fence = volumes_[header.volume];
   SPINDOWN_CHECK(header.epoch == fence.epoch);
-  fence.write_epoch = header.epoch;
-  ++fence.write_count;
-  return WriteGuard(this, {header.volume});
+  auto* writes = std::ranges::find(fence.writes, log, &LogWrites::log);
+  if (writes == fence.writes.end()) writes = &fence.writes.emplace_back(log, header.epoch);
+  ++writes->count;
+  return WriteGuard(this, {header.volume, log});
 }
 
-void EpochFence::EndWrite(VolumeId volume) {
+void EpochFence::EndWrite(VolumeId volume, const void* log) {
   VolumeFence& fence = volumes_[volume];
-  if (--fence.write_count == 0) fence.drained.NotifyAll();
+  auto* const writes = std::ranges::find(fence.writes, log, &LogWrites::log);
+  if (--writes->count > 0) return;
+  fence.writes.erase(writes);
+  fence.drained.NotifyAll();
 }
 
 }  // namespace spindown

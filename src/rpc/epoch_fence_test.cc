@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <optional>
 
 namespace spindown {
@@ -44,6 +45,17 @@ TEST_F(EpochFenceTest, WaitingEpochIsFencedByAHigherOne) {
   write.reset();
   RunReadyCoroutines();
   EXPECT_TRUE(admission_ && HasError(*admission_, ErrorCode::kFenced));
+}
+
+TEST_F(EpochFenceTest, WriteOfOneLogDelaysNoOtherLog) {
+  const std::array<int, 2> logs{};
+  fence_.RaiseEpoch(1, 1);
+  const EpochFence::WriteGuard hung_write = fence_.BeginWrite(MakeHeader(1), &logs.front());
+  fence_.RaiseEpoch(1, 2);
+  ASSERT_TRUE(fence_.IsAdmitted(MakeHeader(2), &logs.back()));
+  fence_.BeginWrite(MakeHeader(2), &logs.back()).reset();
+  EXPECT_FALSE(fence_.IsAdmitted(MakeHeader(2), &logs.front()));
+  EXPECT_FALSE(fence_.IsAdmitted(MakeHeader(1), &logs.back()));
 }
 
 TEST(EpochFenceIdentityTest, RequestForThePreviousNodeAtAnAddressIsRefused) {
