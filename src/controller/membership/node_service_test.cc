@@ -23,6 +23,24 @@ class NodeServiceTest : public ControllerFixture {
   const VolumeId volume = CreateVolume();
 };
 
+TEST_F(NodeServiceTest, RefreshOfALargeClusterRequestsNoCounters) {
+  const auto requests_activity = [&] {
+    GetServer(5).heartbeat_requests.clear();
+    EXPECT_TRUE(Await(GetLeader().RefreshReports()));
+    EXPECT_FALSE(GetServer(5).heartbeat_requests.empty());
+    return std::ranges::any_of(GetServer(5).heartbeat_requests,
+                               &RequestHeartbeatRequest::needs_activity);
+  };
+  EXPECT_TRUE(requests_activity());
+  VolumeRecord record = PeekRecord<VolumeRecord>(metadata, CreateVolume("last")).record;
+  while (++record.id <= 4097) {
+    record.name = fmt::format("volume-{}", record.id);
+    PutRecord(metadata, record);
+  }
+  ReplaceLeader();
+  EXPECT_FALSE(requests_activity());
+}
+
 TEST_F(NodeServiceTest, RestartCompletesAfterRejoiningFromEveryState) {
   script.off_nodes = {5};
   GetServer(6).Crash();

@@ -23,8 +23,13 @@ constexpr Duration kMaxProbeAge = 50ms;
 }  // namespace
 
 Task<> PowerMeter::CollectReadings(TimePoint deadline) {
-  for (auto& [id, node] : cluster_.nodes()) tasks_.Spawn(PollNode(node));
-  while (!pending_nodes_.empty()) {
+  // A request to a silent BMC can be pending for a minute, and would delay every call.
+  std::set<NodeId> ignored_nodes;
+  for (auto& [id, node] : cluster_.nodes()) {
+    if (node.is_bmc_silent && pending_nodes_.contains(id)) ignored_nodes.insert(id);
+    tasks_.Spawn(PollNode(node));
+  }
+  while (!std::ranges::includes(ignored_nodes, pending_nodes_)) {
     if (!co_await environment_.clock().WaitUntil(completed_, deadline)) co_return;
   }
 }

@@ -39,6 +39,16 @@ TEST_F(SilentBmcTimeoutTest, ReadingThatARestoreCancelsBlocksNoDestruction) {
   EXPECT_EQ(CountEvents("declared_destroyed"), 1);
 }
 
+TEST_F(SilentBmcTimeoutTest, RefreshDoesNotWaitForAPendingRequestToASilentBmc) {
+  world.RunFor(2s);
+  is_silent_ = true;
+  request_timeout_ = 70s;
+  world.RunFor(2min);
+  const TimePoint start_time = world.clock().GetTime();
+  ASSERT_TRUE(Await(GetLeader().RefreshReports()));
+  EXPECT_LT(world.clock().GetTime() - start_time, 100ms);
+}
+
 TEST_F(SilentBmcTimeoutTest, ShedDoesNotWaitForTheResetAttemptOfAnUnreachableServer) {
   world.RunFor(2s);
   is_silent_ = true;

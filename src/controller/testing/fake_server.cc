@@ -41,6 +41,7 @@ uint32_t FakeServer::Start() {
     if (fails_tls_handshakes) {
       return reply.Send(MakeError(ErrorCode::kUnavailable, "TLS handshake failed"));
     }
+    heartbeat_requests.push_back(request);
     leader_time_ = std::max(leader_time_, request.send_time);
     heartbeat_requested_.Set();
     reply.Send(EmptyResponse{});

@@ -72,6 +72,7 @@ class FakeServer final : public ServerProcess {
   uint32_t start_count = 0;
   uint32_t power_cut_count = 0;
   uint32_t received_view_count = 0;
+  std::vector<RequestHeartbeatRequest> heartbeat_requests;
 
  private:
   void StopProcess();
