@@ -25,6 +25,9 @@ TEST_F(ElectionTest, ReportsThatArriveDuringTheLoadAreKept) {
   for (FakeServer& server : servers) server.omits_reports = true;
   for (const auto& [id, node] : GetLeader().cluster().nodes()) {
     EXPECT_TRUE(node.lifecycle.report_time()) << id;
+    EXPECT_EQ(
+        std::ranges::count(GetServer(id).heartbeat_requests, 2U, &RequestHeartbeatRequest::term), 1)
+        << id;
   }
 }
 

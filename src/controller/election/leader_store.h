@@ -52,12 +52,16 @@ class LeaderStore {
     return Retry([this, id] { return GetRecord<Record>(metadata_, id); });
   }
 
+  // Omits the keys whose revision is below `min_revision`.
+  Task<Result<std::vector<KeyValue>>> ListEncoded(std::string prefix, Revision min_revision = 0) {
+    return Retry([this, prefix, min_revision] { return mirror_.List(prefix, min_revision); });
+  }
+
   // Omits the records whose revision is below `min_revision`, or whose name lacks `name_prefix`.
   template <typename Record>
   Task<Result<std::vector<Stored<Record>>>> List(Revision min_revision = 0,
                                                  std::string name_prefix = "") {
-    auto entries =
-        co_await Retry([&] { return mirror_.List(MakeKey<Record>(name_prefix), min_revision); });
+    auto entries = co_await ListEncoded(MakeKey<Record>(name_prefix), min_revision);
     if (!entries) co_return ForwardError(entries);
     std::vector<Stored<Record>> records;
     TimeSlicer slicer(runtime_.clock);
@@ -68,16 +72,6 @@ class LeaderStore {
       if (slicer.ShouldYield()) co_await slicer.Yield();
     }
     co_return records;
-  }
-
-  // Starts List in `scope`, so that several lists overlap.
-  template <typename Record>
-  Future<Result<std::vector<Stored<Record>>>> StartList(TaskScope& scope) {
-    const Promise<Result<std::vector<Stored<Record>>>> promise;
-    scope.Spawn([](LeaderStore& store, auto result) -> Task<> {
-      result.SetValue(co_await store.List<Record>());
-    }(*this, promise));
-    return promise.GetFuture();
   }
 
   // Reads the only record of its type into `record`, if it exists.

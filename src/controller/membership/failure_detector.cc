@@ -52,7 +52,12 @@ Task<> FailureDetector::WaitForFirstReports(std::function<bool()> should_wait_fo
   for (const auto& [id, node] : nodes) {
     if (!node.is_running()) continue;
     ++running_count;
-    calls.Spawn(AnnounceTerm(node, announcement));
+    // Until the node has an acknowledgement, it would answer with all its volumes again.
+    if (node.lifecycle.report_time()) {
+      announcement.last_answer_time = environment_.GetTime();
+    } else {
+      calls.Spawn(AnnounceTerm(node, announcement));
+    }
   }
   const auto is_missing = [](const auto& entry) {
     return entry.second.is_running() && !entry.second.lifecycle.report_time();

@@ -222,7 +222,7 @@ class ClusterState {
   // Loads the unknown nodes that `stored` names, and then applies it.
   Task<Result<>> AdoptVolumeState(Stored<VolumeState> stored);
   // Requires the result of a list that has started from `listed_state_revision_` or earlier.
-  Task<Result<>> AdoptVolumeStates(Result<std::vector<Stored<VolumeState>>> states);
+  Task<Result<>> AdoptVolumeStates(Result<std::vector<KeyValue>> entries);
   void ApplyVolumeState(Stored<VolumeState> stored);
   // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
   void CountOccupancy(const VolumeEntry& volume, int sign);

@@ -284,7 +284,8 @@ Task<Result<>> Planner::InstallPolicy(std::string name) {
   auto budgets = co_await store_.List<CycleBudgetRecord>();
   if (!budgets) co_return ForwardError(budgets);
   config_.policy.name = std::move(name);
-  const Future<bool> installed = worker_.StartJob(
+  // Later jobs wait for this one, so the caller need not.
+  worker_.StartJob(
       [policy = std::make_shared<std::unique_ptr<PowerPolicy>>(options_.make_policy(config_)),
        stored_histories = *std::move(histories), stored_budgets = *std::move(budgets),
        roles = plan_->roles](PolicyWorker::Context& context) {
@@ -298,7 +299,6 @@ Task<Result<>> Planner::InstallPolicy(std::string name) {
       });
   const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   co_await space_.SetPlacer(options_.make_placer(config_));
-  co_await installed;
   co_return {};
 }
 
