@@ -67,3 +67,63 @@ A summary evaluated 32 homes of each volume, and yielded after every 512 volumes
 
 The rest is 5.7 KiB of homes, about 5 KiB of fixed structs, 3 KiB of reports, 3 KiB of records, and the layouts and space maps.
 A `HomeRecord` with its rare fields behind one pointer would save about 4 KiB. Ranges have since added about 50 bytes to each home.
+
+## After the second run at full size
+
+That run had a failover of 6.8 s: about 1.1 s of silence, 3.7 s for the load, and 1.5 s for the first reports. TLS handshakes took half of the
+new leader's CPU time, and those to the nodes began only after the load. With 1,000 nodes and 100,000 volumes the new leader mostly decoded reports:
+it refused each one while it loaded, so every node sent all its volumes twice a second.
+
+| Change | Removes |
+| --- | --- |
+| The leader keeps each node's latest report until the load ends, and does not ask for another | The repeated decoding |
+| It connects to the nodes as soon as it has their records | The handshakes after the load |
+| The four mirrored lists are completed concurrently, from the election on | Three scans of etcd in sequence |
+| The load does not wait for the policy's thread | The wait for the restore of the histories |
+
+100 real nodes with TLS and unattached volumes shared four cores with compilers, at a load average of 85 to 150. The old and the new controller took over
+alternately in one cluster. The changes were measured only together, and those at 30,000 volumes lack the last row and still asked for a second report.
+
+| From SIGKILL until the API answers, s | `618792e` | Now | Target |
+| --- | --- | --- | --- |
+| 30,000 volumes of 16 runs | 6.2, 6.1, 5.1 | 4.9, 3.6, 4.2; 5.6 under a profiler, with an incomplete mirror | 5 |
+| 100,000 volumes of 8 runs | 16.2, one run | 6.6, 6.2 | 10 |
+
+No manager moved. The rest is 1.1 s of silence, and the decoding and indexing of the records on one thread.
+
+| 100,000 volumes of 8 runs, on that host | Measured | Target |
+| --- | --- | --- |
+| Creations/s up to 50,000; from there | 458; 295 | 100 |
+| The next creation | Refused in 4 ms, with the limit in the message | |
+| The idle leader's cores | 0.13 | 1 |
+| The status with new reports; the dashboard's, from the last ones, s | 0.27 to 0.39; 0.11 to 0.16 | 0.5 |
+| The same at 30,000 volumes | 0.15 to 0.20; 0.04 to 0.05 | 0.3 |
+| The leader's memory, MiB | 1,560 to 1,590; 1,760 at `618792e` | 1,024 |
+
+With clients, 100,000 volumes made a status take 1.5 to 4.5 s. A refresh requested the counters of every volume, and waited its whole 0.5 s if a
+request to a lost BMC was pending. Above 4,096 volumes it now collects only what decides a volume's health. That gain has not been measured with clients.
+
+### The heap
+
+`heaptrack` on a new leader with 30,000 volumes of 16 runs, at `618792e` and without mimalloc:
+
+| Live MiB | Of 722 |
+| --- | --- |
+| `HomeRecord`: 32 for each volume, of 232 bytes | 212 |
+| The other decoded vectors: runs, and the homes and disks of the reports | 111 |
+| The policy's copy of the records, states and reports | 98 |
+| The loop's fixed structs | 66 |
+| The policy's models, schedules and layouts | 105 |
+| Two `SpaceMap`s, and the hash tables | 60 |
+| The rest. TLS and receive buffers are under 1 MiB with 60 nodes. | 70 |
+
+A `HomeRecord` now has 128 bytes, decoded vectors have no spare capacity, and only a volume that has changed its manager keeps its previous counters.
+A new leader has 655 MiB instead of 764. It also decodes changed states one at a time; all at once probably caused the rise from 880 to 1,050 MiB in the shed at full size.
+
+**The target of 512 MiB is still missed, and no remaining item is over a fifth.** Three redesigns would reach it by calculation:
+
+| Redesign | MiB |
+| --- | --- |
+| A home of the leader's own, with only the ID, the disk, the boot and flags. The stored struct cannot be packed, because a field's position is its number. | 85 |
+| Records and reports that the loop and the policy share, immutable | 90 |
+| One `SpaceMap`, whose usage of each volume is derived from its layout | 55 |

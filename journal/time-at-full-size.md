@@ -120,7 +120,7 @@ The build was `-O2` without link-time optimization. The network was somewhat bet
 | --- | --- | --- | --- | --- |
 | Create | 46 | 99 | 111 | The rate falls from 330 to 230 a second as the count grows |
 | Attach and write | 4.2 | 6.0 | 7.4 | Not examined |
-| Shed, until a server is off | 8 | 11 | 81 | The last three began to drain only after 70 s. Which rule held them was not determined; the avoidance of slow nodes is new, and was at its bound. |
+| Shed, until a server is off | 8 | 11 | 81 | The last three began to drain only after 70 s. They replaced six lost servers, which the cap [counted late](power-caps.md#a-shed-with-unreachable-servers). |
 
 What stands in the way:
 
