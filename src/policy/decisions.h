@@ -68,7 +68,8 @@ struct VolumeStates {
   struct Disk {
     bool has_busy_volume = false;  // It serves a volume that is awake whatever the stall budget.
     StallDecision stall_decision = StallDecision::kNone;
-    bool needs_slot_power = false;  // The stall budget allows standby, but not a power-off.
+    bool has_exceeded_allowance = false;  // Of a volume, which is why it is over the budget.
+    bool needs_slot_power = false;        // The stall budget allows standby, but not a power-off.
     double read_rate = 0;  // Expected client reads per second if no second home shares them.
     double queueing_pressure = 0;  // The sum over its volumes, weighted by their read shares.
   };
@@ -138,6 +139,9 @@ struct ReservePlan {
   NodeTable<std::optional<EnergyCause>> causes;  // Of the nodes that it demands.
   // Since when reads of idle volumes have kept each node out of the reserve.
   NodeTable<std::optional<TimePoint>> burst_starts;
+  // The lowest recent count of the permanent nodes that the reserve relies on, and its last time.
+  size_t counted_permanent_count = 0;
+  std::optional<TimePoint> count_time;
 };
 
 // A node that takes the slot of a busy node under a hard cap.

@@ -189,7 +189,11 @@ struct PolicyParameters {
   struct Reclaim {
     // A backlog below this share of one log waits for `small_backlog_factor` reclaim intervals.
     double small_backlog_share = 0.02;
-    int small_backlog_factor = 5;
+    double small_backlog_factor = 5;
+    // On a powered server, it waits only until the writes have taken this share of the hosted logs.
+    double max_pinned_fill = 0.12;
+    // A disk that spins up for another reason catches up from this share of its interval.
+    double early_age = 0.25;
     // Every backlog is urgent if the usable logs exceed this fill, or would within `log_horizon`.
     double urgent_log_fill = 0.6;
     Duration log_horizon = 10min;
@@ -250,6 +254,10 @@ struct PolicyParameters {
     // A stray burst takes a node out of the reserve for a spin-up and at most this time. A
     // replacement would finish its boot only afterwards.
     Duration max_burst_time = 35s;
+    // The reserve relies on the lowest count of idle permanent nodes within this time.
+    Duration busy_hold_time = 4min;
+    // Up to this many boots, the node with more start/stop budget left boots first.
+    double max_ranked_credit = 5;
   } reserve;
 
   struct Caps {
@@ -321,6 +329,8 @@ struct PolicyParameters {
     Duration busy_time_constant = 72h;
     // A shorter observation counts as if the rest of this time had been idle.
     Duration min_observed_time = 4h;
+    // An episode belongs to the peak for this long before and after it.
+    Duration ramp_time = 1h;
     Duration price_time_constant = 6h;
     // Only the first reads of an episode can stall, so a sample counts as at most this many, or as
     // `continued_weight` of that if the previous sample had reads too.
@@ -340,6 +350,14 @@ struct PolicyParameters {
     // The heat of a run is the wakes of a disk that is full of such runs, in start/stop budgets.
     double max_cold_heat = 1;
     double max_warm_heat = 1.7;
+    // The hazard of being busy off-peak of a server that is full of such runs, if each wake keeps
+    // it out of the shed reserve for this time.
+    double max_server_heat = 0.1;
+    Duration server_wake_time = 15s;
+    // A disk sleeps only if the expected stalls use at most this share of each volume's allowance.
+    double max_allowance_share = 0.6;
+    // A volume that is idle at the peak is charged for this many standard deviations fewer wakes.
+    double wake_deviation_count = 0.5;
     // The heat of a disk whose stalls are at the cut-off of the stall budget.
     double stall_weight = 1.7;
     // A run keeps the tier of its disk within this factor of a limit.
@@ -347,8 +365,8 @@ struct PolicyParameters {
     // Being busy for all of the off-peak time counts as this many start/stop budgets.
     double busy_weight = 8;
     double max_cold_peak_share = 0.1;
-    double prior_wake_count = 1;
-    Duration prior_idle_time = 6h;
+    double prior_wake_count = 2;
+    Duration prior_idle_time = 12h;
     // A wake reaches a disk with certainty if that has 1 over this of the volume's reads.
     double reads_per_wake = 8;
     // A run has the tier of its volume unless its reads for each byte differ by this factor.
@@ -374,7 +392,7 @@ struct PolicyParameters {
     // The same for each disk of a cell, unless the plan continues an unfinished one.
     double min_gain_watts_per_disk = 0.04;
     double min_gain_share = 0.2;
-    // The shed reserve has spare servers for bursts.
+    // The shed reserve consists of whole servers.
     double reserve_margin = 1.05;
     // The share of a disk's start/stop budget that reclaim leaves to reads.
     double wake_cycle_share = 0.75;

@@ -34,9 +34,9 @@ void HomeDropper::StartDrops(bool is_copying) {
       return std::pair(candidate.is_readable && std::ranges::count(disks, candidate.disk) == 0,
                        candidate.status->IsLost());
     });
-    const bool needs_wake = std::ranges::any_of(
-        disks, [&](DiskId disk) { return !volume_.host().cluster.GetDisk(disk).IsSpinning(); });
-    if (is_copying && needs_wake && !home.status->IsLost()) continue;
+    const bool needs_boot = std::ranges::any_of(
+        disks, [&](DiskId disk) { return !volume_.host().cluster.GetDisk(disk).IsNodeRunning(); });
+    if (is_copying && needs_boot && !home.status->IsLost()) continue;
     tasks_.Spawn(DropHome({.run_index = index,
                            .home = home.id,
                            .source_node = {home.disk.node},

@@ -22,8 +22,8 @@ class HomeDropper {
   HomeDropper(VolumeContext& volume, RunTable& runs, StateCommitter& committer)
       : volume_(volume), runs_(runs), committer_(committer) {}
 
-  // While the volume `is_copying`, a drop that would wake a disk is deferred, so that one boot or
-  // spin-up serves all runs.
+  // While the volume `is_copying`, a drop that would boot a node is deferred, so that one boot
+  // serves all runs.
   void StartDrops(bool is_copying);
 
  private:

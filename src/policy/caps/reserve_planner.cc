@@ -39,7 +39,7 @@ std::vector<const NodeModel*> ListUnneededNodes(const ClusterModel& model,
   std::ranges::stable_sort(candidates, std::greater(), [](const NodeModel* node) {
     return std::tuple(
         node->is_starting_or_running(), node->is_running(), !node->is_rack_down,
-        std::min(std::floor(node->GetBootCredit()), 2.0),
+        std::min(std::floor(node->GetBootCredit()), kParameters.reserve.max_ranked_credit),
         std::ranges::max_element(node->disks, {}, &DiskModel::pending_age)->pending_age);
   });
   return candidates;
@@ -77,6 +77,21 @@ void TrackBursts(const ClusterModel& model, const NodeTable<bool>& can_shed, Res
   }
 }
 
+// Of the `permanent_count` sheddable permanent nodes, `burst_count` serve a burst.
+void CountReliableNodes(const ClusterModel& model, size_t permanent_count, size_t burst_count,
+                        ReservePlan& result) {
+  // Bursts use up the uncounted nodes before they cause a boot.
+  const size_t uncounted_count = std::max<size_t>(
+      burst_count,
+      DivideRoundingUp(permanent_count, kParameters.reserve.candidates_per_uncounted_node));
+  const size_t count = permanent_count - std::min(permanent_count, uncounted_count);
+  const ReservePlan& previous = model.decisions.reserve;
+  const bool is_held = count > previous.counted_permanent_count &&
+                       model.IsWithin(previous.count_time, kParameters.reserve.busy_hold_time);
+  result.counted_permanent_count = is_held ? previous.counted_permanent_count : count;
+  result.count_time = is_held ? previous.count_time : model.time;
+}
+
 void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, ReservePlan& result) {
   size_t powered_count = 0;
   size_t sheddable_count = 0;
@@ -97,10 +112,8 @@ void FillReserve(const ClusterModel& model, const NodeTable<bool>& can_shed, Res
     if (model.IsPermanent(node)) ++permanent_count;
     if (!node.is_running()) ++booting_count;
   }
-  // Bursts use up the uncounted nodes before they cause a boot.
-  sheddable_count -= std::max<size_t>(
-      burst_count,
-      DivideRoundingUp(permanent_count, kParameters.reserve.candidates_per_uncounted_node));
+  CountReliableNodes(model, permanent_count, burst_count, result);
+  sheddable_count -= std::max(burst_count, permanent_count - result.counted_permanent_count);
   const size_t swappable_count =
       std::max<size_t>(NeedsSwappableNode(model) ? 1 : 0, CountSpareSlots(model));
   for (const NodeModel* node : ListUnneededNodes(model, can_shed)) {

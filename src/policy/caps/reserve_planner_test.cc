@@ -62,6 +62,17 @@ TEST_F(BootBudgetTest, LastingReadsBootAReplacement) {
   EXPECT_EQ(CountPoweredNodes(), powered_count);
 }
 
+TEST_F(BootBudgetTest, ReplacementStaysPoweredBetweenRepeatedReads) {
+  const VolumeId volume = FindReserveVolume();
+  read_rates_[volume] = 1;
+  RunFor(55s);
+  const size_t powered_count = CountPoweredNodes();
+  read_rates_.erase(volume);
+  RunFor(3min);
+  ASSERT_TRUE(IsInReserve(GetHome(volume, 0).node));
+  EXPECT_EQ(CountPoweredNodes(), powered_count);
+}
+
 TEST_F(BootBudgetTest, BootsSpendABudgetThatSurvivesAChangeOfLeader) {
   const DiskId disk = GetHome(FindReserveVolume(), 0);
   cluster_.nodes.at(disk.node).record.boot_id += 2;

@@ -56,6 +56,7 @@ class ReadHistory {
   bool is_restored() const { return is_restored_; }
   // True while an episode that is more than one burst continues.
   bool is_in_use() const { return episode_ && episode_->active_minute_count > 1; }
+  bool IsSteady() const;
   // True if the current episode is steady, or will be if its reads continue for another minute.
   bool IsAlmostSteady() const;
   const WeeklySchedule& schedule() const { return schedule_; }
@@ -105,7 +106,6 @@ class ReadHistory {
     uint64_t early_read_count = 0;
   };
 
-  bool IsSteady() const;
   void UpdateAverages(const Sample& sample, const SampleInterval& interval);
   void RecordReads(const Sample& sample);
   void RecordStart();

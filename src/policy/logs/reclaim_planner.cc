@@ -5,23 +5,45 @@
 namespace spindown {
 namespace {
 
+LogPressure SumHostedLogs(const ClusterModel& model) {
+  return model.SumLogPressure([&](const NodeModel& node) { return model.IsLogHost(node); });
+}
+
 bool AreLogsFilling(const ClusterModel& model) {
-  const LogPressure logs =
-      model.SumLogPressure([&](const NodeModel& node) { return model.IsLogHost(node); });
+  const LogPressure logs = SumHostedLogs(model);
   // Managers request boots at this fill. A cap must let those nodes finish their catch-ups.
   if (model.cap && logs.max_fill >= kThrottleThreshold) return true;
   return logs.ExceedsMeanFill(kParameters.reclaim.urgent_log_fill,
                               model.CountFilledLogs(kParameters.reclaim.log_horizon));
 }
 
+// However few its records are, a backlog pins every log segment that has one of them. Returns the
+// multiple of the reclaim interval after which it could pin `max_pinned_fill` of the logs.
+double ComputePinningFactor(const ClusterModel& model) {
+  const double max_factor = kParameters.reclaim.small_backlog_factor;
+  const double filled_count = model.CountFilledLogs(model.config.policy.reclaim_interval);
+  if (filled_count <= 0) return max_factor;
+  return std::clamp(
+      kParameters.reclaim.max_pinned_fill * SumHostedLogs(model).log_count / filled_count, 1.0,
+      max_factor);
+}
+
 // Returns the age of the disk's backlog as a multiple of the age at which its catch-up is due.
-double GetRelativeAge(const ClusterModel& model, const DiskModel& disk) {
+double GetRelativeAge(const ClusterModel& model, const DiskModel& disk,
+                      double small_backlog_factor = kParameters.reclaim.small_backlog_factor) {
   const bool is_small =
       static_cast<double>(disk.pending_bytes) <
       kParameters.reclaim.small_backlog_share * model.disk_costs.mean_log_capacity;
   return ToSeconds(disk.pending_age) /
-         ToSeconds(model.config.policy.reclaim_interval *
-                   (is_small ? kParameters.reclaim.small_backlog_factor : 1));
+         (ToSeconds(model.config.policy.reclaim_interval) * (is_small ? small_backlog_factor : 1));
+}
+
+double GetMaxRelativeAge(const ClusterModel& model, const NodeModel& node) {
+  double age = 0;
+  for (const DiskModel& disk : node.disks) {
+    if (disk.can_catch_up()) age = std::max(age, GetRelativeAge(model, disk));
+  }
+  return age;
 }
 
 bool IsCatchingUp(const ReclaimSchedule& result, NodeId node) {
@@ -50,8 +72,11 @@ void EndFinishedCatchUp(const ClusterModel& model, const DiskModel& disk,
 
 // Starts the catch-ups that need no boot, or that cannot wait. Returns true if one is urgent.
 bool StartImmediateCatchUps(const ClusterModel& model, bool is_cluster_urgent,
-                            const NodeModel& node, ReclaimSchedule& result) {
+                            double pinning_factor, const NodeModel& node, ReclaimSchedule& result) {
   const bool stays_powered = node.is_running() && model.GetDemand(node) >= NodeDemand::kSecondHome;
+  // A boot spins every disk.
+  const bool shares_boot = node.power_state == NodePowerState::kBooting && !model.cap &&
+                           GetMaxRelativeAge(model, node) >= kParameters.reclaim.early_age;
   bool is_node_urgent = false;
   for (const DiskModel& disk : node.disks) {
     ReclaimSchedule::Disk& state = result.disks[disk.id];
@@ -59,8 +84,9 @@ bool StartImmediateCatchUps(const ClusterModel& model, bool is_cluster_urgent,
     state.is_urgent = false;
     const bool is_urgent = disk.pending_bytes > 0 && (is_cluster_urgent || disk.is_backlog_urgent);
     // A disk that a read has spun up takes its catch-up early, which saves a start/stop cycle.
-    const double due_age = IsSpinning(disk.report.state) ? 0.25 : 1;
-    if (is_urgent || (stays_powered && GetRelativeAge(model, disk) >= due_age)) {
+    const double due_age = IsSpinning(disk.report.state) ? kParameters.reclaim.early_age : 1;
+    if (is_urgent || shares_boot ||
+        (stays_powered && GetRelativeAge(model, disk, pinning_factor) >= due_age)) {
       StartCatchUp(disk, model.time, result);
     }
     if (is_urgent && disk.is_usable) state.last_urgent_time = model.time;
@@ -76,11 +102,7 @@ bool StartImmediateCatchUps(const ClusterModel& model, bool is_cluster_urgent,
 // Returns the highest relative age on `node`, or 0 if a disk cannot afford the boot.
 double GetCatchUpPriority(const ClusterModel& model, const NodeModel& node) {
   if (node.GetBootCredit() < 1) return 0;
-  double priority = 0;
-  for (const DiskModel& disk : node.disks) {
-    if (!disk.is_usable || disk.pending_bytes == 0) continue;
-    priority = std::max(priority, GetRelativeAge(model, disk));
-  }
+  const double priority = GetMaxRelativeAge(model, node);
   // A catch-up that is half due shares the boot of a periodic check.
   return node.is_check_due ? 2 * priority : priority;
 }
@@ -105,11 +127,12 @@ ReclaimSchedule PlanCatchUps(const ClusterModel& model) {
   const bool is_cluster_urgent =
       model.should_reclaim_all ||
       model.IsWithin(result.last_log_pressure_time, kParameters.reclaim.urgent_hold_time);
+  const double pinning_factor = ComputePinningFactor(model);
   size_t catch_up_count = 0;
   std::vector<std::pair<double, NodeId>> due_nodes;
   for (const NodeModel& node : model.nodes) {
     const bool is_otherwise_off = model.GetDemand(node) == NodeDemand::kNone;
-    if (StartImmediateCatchUps(model, is_cluster_urgent, node, result)) {
+    if (StartImmediateCatchUps(model, is_cluster_urgent, pinning_factor, node, result)) {
       result.demands.Raise(node.id, NodeDemand::kUrgentReclaim);
     }
     if (is_cluster_urgent && node.is_running() && !model.should_reclaim_all) {

@@ -39,6 +39,7 @@ double EstimateProfit(const ClusterModel& model, const LayoutDraft& draft,
                       const TierAssignment& assignment) {
   std::vector<uint32_t> current_indexes;
   std::set<NodeId> other_nodes;
+  std::vector<uint64_t> moved_sizes(draft.disks.size());
   double joules = 0;
   for (size_t index = 0; index < draft.runs.size(); ++index) {
     const LayoutDraft::Run& run = draft.runs[index];
@@ -46,9 +47,17 @@ double EstimateProfit(const ClusterModel& model, const LayoutDraft& draft,
     if (assignment.disk_indexes[index] == run.disk_index) continue;
     joules += EstimateCopyJoules(model, run.size, draft.disks[run.disk_index].id,
                                  draft.disks[assignment.disk_indexes[index]].id);
+    moved_sizes[run.disk_index] += run.size;
+    moved_sizes[assignment.disk_indexes[index]] += run.size;
     for (const DiskId home : run.other_homes) other_nodes.insert(home.node);
   }
-  for (const NodeId node : other_nodes) joules += EstimateBatchJoules(model, node);
+  if (other_nodes.empty()) return 0;
+  // Those servers stay powered until the disk with the most to copy has finished.
+  const double seconds = static_cast<double>(std::ranges::max(moved_sizes)) /
+                         model.disk_costs.min_transfer_bytes_per_second;
+  for (const NodeId node : other_nodes) {
+    joules += EstimateBatchJoules(model, node) + (seconds * model.nodes[node].SumStandbyWatts());
+  }
   const double saved_watts = EstimateLayoutWatts(model, draft, current_indexes) -
                              EstimateLayoutWatts(model, draft, assignment.disk_indexes);
   return saved_watts - (joules / ToSeconds(kParameters.migration.horizon));
@@ -58,6 +67,9 @@ std::string_view DescribeMove(Tier tier) {
   switch (tier) {
     case Tier::kHot:
       return "it joins the data whose disks always spin";
+    case Tier::kQuiet:
+      return "it joins the data whose servers are idle off-peak";
+    case Tier::kPeriodic:
     case Tier::kWarm:
       return "it joins the data whose disks sleep off-peak";
     case Tier::kCold:
@@ -243,7 +255,7 @@ std::vector<ConsolidationPlanner::Transfer> ConsolidationPlanner::PlanTransfers(
   for (size_t index = 0; index < draft.disks.size(); ++index) {
     const DiskId disk = draft.disks[index].id;
     tiers_[disk] = assignment->disk_tiers[index].value_or(Tier::kCold);
-    if (tiers_[disk] == Tier::kHot) ++hot_counts[disk.node];
+    if (!HasIdleServers(*tiers_[disk])) ++hot_counts[disk.node];
   }
   for (const NodeId id : nodes) {
     const NodeModel& node = model.nodes[id];
@@ -265,10 +277,14 @@ std::vector<ConsolidationPlanner::Transfer> ConsolidationPlanner::PlanTransfers(
   std::vector<Transfer> queue;
   queue.reserve(transfers.size());
   for (auto& [key, transfer] : transfers) queue.push_back(std::move(transfer));
-  // The disks with the most to copy determine when the plan ends.
+  // The disks with the most to copy determine when the plan ends. Each needs the servers of the
+  // other homes one after another.
   std::ranges::stable_sort(queue, std::greater(), [&](const Transfer& transfer) {
-    return std::max(std::as_const(moved_sizes)[transfer.source],
-                    std::as_const(moved_sizes)[transfer.target]);
+    const uint64_t size = std::max(std::as_const(moved_sizes)[transfer.source],
+                                   std::as_const(moved_sizes)[transfer.target]);
+    const VolumeRecord& record = model.volumes.at(transfer.volume).observation->record;
+    return std::pair(std::bit_width(size),
+                     record.runs[transfer.run_indexes.front()].disks.back().node);
   });
   return queue;
 }

@@ -99,6 +99,25 @@ TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOnePeakAndMovesStop) {
   EXPECT_EQ(move_count_, 0);
 }
 
+// A third of the volumes is read all night. The others get too many bursts for their disks to
+// sleep.
+TEST_F(ProviderTest, ServersWithoutNightReadsBecomeTheShedReserve) {
+  const auto run_hours = [&](int hour_count, bool is_peak) {
+    for (int step = 0; step < 12 * hour_count; ++step) {
+      for (const auto& [id, volume] : cluster_.volumes) {
+        if (is_peak || id % 3 == 0 || (id + step) % 60 == 0) RecordReads(id, 8);
+      }
+      ApplyMovesFor(5min);
+    }
+  };
+  run_hours(3, /*is_peak=*/false);
+  const size_t initial_count = CountPoweredNodes();
+  run_hours(3, /*is_peak=*/true);
+  run_hours(6, /*is_peak=*/false);
+  ExpectValidLayout();
+  EXPECT_LE(CountPoweredNodes(), initial_count - 3);
+}
+
 // Each of twelve volumes fills one disk of the only server with first homes.
 class HotRunTest : public ConsolidationTest {
  protected:
@@ -169,14 +188,21 @@ TEST_F(HotRunTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
   for (const NodeId id : second_nodes) EXPECT_NE(plan_.nodes.at(id).reason, "repair or migration");
 }
 
-TEST_F(HotRunTest, DiskOfASecondHomeKeepsSpinningBetweenMoves) {
+TEST_F(HotRunTest, SecondHomeConfirmsAMoveInStandby) {
   RunBursts(/*is_skewed=*/true);
   const HomeMove move = policy_->PlanMoves(cluster_, {}).at(0);
-  const DiskId disk = cluster_.volumes.at(move.volume).record.runs[move.run_index].disks[1];
-  RunFor(1min);
-  GetDisk(disk).state = DiskState::kIdle;
-  RunFor(5min);
-  EXPECT_EQ(plan_.nodes.at(disk.node).disks[disk.index].cause, EnergyCause::kMigration);
+  VolumeObservation& volume = cluster_.volumes.at(move.volume);
+  ASSERT_TRUE(ApplyMove(volume.record, move));
+  for (const RunPlacement& run : volume.record.runs) {
+    auto& homes = volume.state.runs.emplace_back().homes;
+    for (const DiskId disk : run.disks) homes.push_back({.disk = disk, .is_readable = true});
+  }
+  volume.state.runs[move.run_index].homes.push_back(
+      {.disk = *move.source, .is_readable = true, .is_leaving = true});
+  ++volume.change_count;
+  RunFor(15min);
+  const DiskId disk = volume.record.runs[move.run_index].disks[1];
+  EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);
 }
 
 TEST_F(HotRunTest, CapEndsTheMigrationBatch) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace spindown {
 namespace {
@@ -18,12 +19,15 @@ bool IsIdleAtPeak(const Activity& activity) {
   return activity.hazards[kPeak] < kParameters.tiers.max_cold_peak_share;
 }
 
-// False if `stall_rate` would make the volume miss the latency target for its own reads.
+// False if `stall_rate` would make the volume miss the latency target for its own reads. While
+// queueing makes the cluster miss it, spinning disks would not help.
 bool CanAffordSleep(const ClusterModel& model, const VolumeModel& volume, double stall_rate) {
   const VolumeAllowance& allowance = volume.history.allowance();
   return !model.config.policy.targets_each_volume || allowance.IsRarelyRead() ||
+         model.stall_budget.IsTargetUnreachable() ||
          (stall_rate * allowance.observed_seconds) + allowance.queued_read_count <=
-             model.stall_budget.slow_share() * allowance.read_count;
+             kParameters.tiers.max_allowance_share * model.stall_budget.slow_share() *
+                 allowance.read_count;
 }
 
 }  // namespace
@@ -45,7 +49,11 @@ Activity EstimateActivity(const VolumeModel& volume) {
                         ComputeHazard(usage.is_peak_known() ? usage.GetBusyShare(kPeak) : 1)};
   }
   // A volume in use has bursts even if none has been observed. Otherwise one may never recur.
-  const double prior_count = kParameters.tiers.prior_wake_count * (IsIdleAtPeak(activity) ? -1 : 1);
+  const double prior_count =
+      IsIdleAtPeak(activity)
+          ? -kParameters.tiers.prior_wake_count -
+                (kParameters.tiers.wake_deviation_count * std::sqrt(bursts.wake_count))
+          : kParameters.tiers.prior_wake_count;
   activity.wakes_per_second = std::max(0.0, bursts.wake_count + prior_count) /
                               (bursts.idle_seconds + ToSeconds(kParameters.tiers.prior_idle_time));
   return activity;
@@ -53,6 +61,9 @@ Activity EstimateActivity(const VolumeModel& volume) {
 
 LayoutCost::LayoutCost(const ClusterModel& model) : model_(model) {
   const PlacementPrices& prices = model.placement_prices;
+  for (const NodeModel& node : model.nodes) {
+    disks_per_server_ = std::max(disks_per_server_, static_cast<double>(node.disks.size()));
+  }
   const double prior_seconds = ToSeconds(kParameters.usage.min_observed_time);
   const double total_seconds = prices.elapsed_seconds[kOffPeak] + prices.elapsed_seconds[kPeak];
   for (const size_t period : {kOffPeak, kPeak}) {
@@ -67,25 +78,35 @@ Tier LayoutCost::SelectTier(const VolumeModel& volume, const Activity& activity,
                             double read_density, std::optional<Tier> previous_tier) const {
   const PolicyParameters::Tiers& parameters = kParameters.tiers;
   if (volume.is_resident() || !volume.history.usage().is_peak_known()) return Tier::kHot;
-  if (!CanAffordSleep(model_, volume, stall_rate * period_shares_[kOffPeak])) return Tier::kHot;
   if (std::max(read_density, 1 / read_density) < parameters.min_read_skew) read_density = 1;
-  // Both are for a disk that is full of such runs.
+  // The heats are for a disk or a server that is full of such runs.
   const double volumes_per_disk =
       model_.disk_costs.mean_capacity / static_cast<double>(volume.size);
+  const double wakes_per_second = activity.wakes_per_second * read_density;
   const double wake_heat = std::max(1.0, volumes_per_disk) *
-                           ((kSecondsPerDay * activity.wakes_per_second * read_density /
+                           ((kSecondsPerDay * wakes_per_second /
                              std::max<double>(1, model_.config.policy.max_disk_cycles_per_day)) +
                             (parameters.busy_weight * activity.hazards[kOffPeak]));
   const double stall_heat = parameters.stall_weight * volumes_per_disk * stall_rate * read_density *
                             stall_prices_[kOffPeak];
-  const auto is_within = [&](Tier tier, double max_heat) {
-    if (previous_tier) max_heat *= std::pow(parameters.hysteresis, *previous_tier >= tier ? 1 : -1);
-    return std::max(wake_heat, stall_heat) < max_heat;
+  const double disk_heat = CanAffordSleep(model_, volume, stall_rate * period_shares_[kOffPeak])
+                               ? std::max(wake_heat, stall_heat)
+                               : std::numeric_limits<double>::infinity();
+  const double server_heat = std::max(1.0, volumes_per_disk * disks_per_server_) *
+                             ((wakes_per_second * ToSeconds(parameters.server_wake_time)) +
+                              volume.history.usage().GetBusyShare(kOffPeak));
+  const auto is_below = [&](double heat, double limit, auto has_property) {
+    if (previous_tier) {
+      limit *= std::pow(parameters.hysteresis, has_property(*previous_tier) ? 1 : -1);
+    }
+    return heat < limit;
   };
-  if (IsIdleAtPeak(activity) && is_within(Tier::kCold, parameters.max_cold_heat)) {
+  if (IsIdleAtPeak(activity) && is_below(disk_heat, parameters.max_cold_heat,
+                                         [](Tier tier) { return tier == Tier::kCold; })) {
     return Tier::kCold;
   }
-  return is_within(Tier::kWarm, parameters.max_warm_heat) ? Tier::kWarm : Tier::kHot;
+  return MakeTier(is_below(disk_heat, parameters.max_warm_heat, HasSleepingDisks),
+                  is_below(server_heat, parameters.max_server_heat, HasIdleServers));
 }
 
 double LayoutCost::EstimateDiskWatts(const DiskModel& disk, const Activity& activity,
@@ -109,28 +130,38 @@ double LayoutCost::EstimateDiskWatts(const DiskModel& disk, const Activity& acti
 double LayoutCost::EstimateServerWatts(const std::map<NodeId, Activity>& activities) const {
   const PolicyConfig& policy = model_.config.policy;
   if (!policy.can_power_off_servers) return 0;
+  double permanent_count = 0;
   double permanent_watts = 0;
-  PeriodValues busy_watts{};
+  PeriodValues busy_counts{};
+  PeriodValues variances{};
   for (const auto& [id, activity] : activities) {
     const NodeModel& node = model_.nodes[id];
     if (!node.can_power_off) continue;
+    permanent_count += 1;
     permanent_watts += node.SumStandbyWatts();
     const double burst_hazard =
-        activity.wakes_per_second * ToSeconds(kParameters.reserve.recent_read_time);
+        activity.wakes_per_second * ToSeconds(kParameters.tiers.server_wake_time);
     for (const size_t period : {kOffPeak, kPeak}) {
-      busy_watts[period] +=
-          node.SumStandbyWatts() *
-          (model_.IsCore(node) ? 1 : -std::expm1(-activity.hazards[period] - burst_hazard));
+      const double share =
+          model_.IsCore(node) ? 1 : -std::expm1(-activity.hazards[period] - burst_hazard);
+      busy_counts[period] += share;
+      variances[period] += share * (1 - share);
     }
   }
-  const double powered_per_busy_server =
-      kParameters.migration.reserve_margin * 100 / (100 - policy.shed_reserve_percent);
-  double watts = 0;
+  if (permanent_count == 0) return 0;
+  double powered_count = 0;
   for (const size_t period : {kOffPeak, kPeak}) {
-    watts += period_shares_[period] *
-             std::max(permanent_watts, powered_per_busy_server * busy_watts[period]);
+    // The reserve has spare servers for bursts, and cannot follow each change of the busy ones.
+    const double spare_count =
+        (permanent_count - busy_counts[period]) /
+            static_cast<double>(kParameters.reserve.candidates_per_uncounted_node) +
+        std::sqrt(variances[period]);
+    powered_count += period_shares_[period] *
+                     std::max(permanent_count, kParameters.migration.reserve_margin *
+                                                   (busy_counts[period] + spare_count) * 100 /
+                                                   (100 - policy.shed_reserve_percent));
   }
-  return watts;
+  return powered_count * permanent_watts / permanent_count;
 }
 
 }  // namespace spindown

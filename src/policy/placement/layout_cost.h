@@ -10,12 +10,22 @@
 
 namespace spindown {
 
-// When a disk that is full of such runs has to spin.
+// When a disk that is full of such runs can sleep, and when such a server is in the shed reserve.
 enum class Tier : uint8_t {
-  kHot,   // Always.
-  kWarm,  // At the cluster's peak.
-  kCold,  // Only for rare bursts, so that its server is part of the shed reserve.
+  kHot,       // Neither ever is.
+  kPeriodic,  // The disk sleeps off-peak, between reads that keep the server busy.
+  kQuiet,     // The server is idle off-peak, but the disk keeps spinning for bursts.
+  kWarm,      // Both are idle off-peak.
+  kCold,      // Both are idle at the peak too.
 };
+
+constexpr bool HasSleepingDisks(Tier tier) { return tier != Tier::kHot && tier != Tier::kQuiet; }
+constexpr bool HasIdleServers(Tier tier) { return tier >= Tier::kQuiet; }
+// For runs that are not cold.
+constexpr Tier MakeTier(bool has_sleeping_disks, bool has_idle_servers) {
+  if (has_idle_servers) return has_sleeping_disks ? Tier::kWarm : Tier::kQuiet;
+  return has_sleeping_disks ? Tier::kPeriodic : Tier::kHot;
+}
 
 using DiskTiers = DiskTable<std::optional<Tier>>;
 
@@ -47,6 +57,7 @@ class LayoutCost {
 
  private:
   const ClusterModel& model_;
+  double disks_per_server_ = 0;
   PeriodValues period_shares_{};
   PeriodValues stall_prices_{};
 };

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace spindown {
+namespace {
+
+// One boot for further moves, and one for the next catch-up.
+constexpr double kMinCreditToLeave = 2;
+
+}  // namespace
 
 bool CanJoinMigrationBatch(const ClusterModel& model, DiskId home) {
   const NodeModel& node = model.nodes[home.node];
@@ -26,7 +32,6 @@ bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes) {
   const auto can_join = [&](DiskId home) { return CanJoinMigrationBatch(model, home); };
   if (!std::ranges::all_of(homes, can_join)) return false;
   for (const DiskId home : homes) {
-    model.decisions.migration.disk_move_times[home] = model.time;
     if (model.IsPermanent(model.nodes[home.node])) continue;
     model.decisions.migration.last_move_times[home.node] = model.time;
   }
@@ -34,10 +39,8 @@ bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes) {
 }
 
 bool IsHeldForMoves(const ClusterModel& model, DiskId disk) {
-  const MigrationBatch& batch = model.decisions.migration;
-  return !model.cap &&
-         (model.IsWithin(batch.disk_move_times[disk], kParameters.migration.disk_hold_time) ||
-          (batch.last_move_times[disk.node] && model.GetDisk(disk).is_spinning_or_starting()));
+  return !model.cap && model.IsWithin(model.decisions.migration.disk_move_times[disk],
+                                      kParameters.migration.disk_hold_time);
 }
 
 MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
@@ -54,9 +57,13 @@ MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
       }
     }
   }
+  const std::optional<TimePoint> latest_time = std::ranges::max(times);
   for (const NodeModel& node : model.nodes) {
+    // A node that could not afford to join again stays until all moves have ended.
+    const bool must_stay = times[node.id] && node.GetBootCredit() < kMinCreditToLeave;
     if (!model.cap && node.is_usable &&
-        model.IsWithin(times[node.id], kParameters.migration.batch_hold_time)) {
+        model.IsWithin(must_stay ? latest_time : times[node.id],
+                       kParameters.migration.batch_hold_time)) {
       result.demands.Raise(node.id, NodeDemand::kRepair);
     } else {
       times[node.id].reset();

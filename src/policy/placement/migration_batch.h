@@ -16,7 +16,8 @@ double EstimateBatchJoules(const ClusterModel& model, NodeId node);
 // Adds the servers of all `homes`, or returns false and adds none.
 bool AddToMigrationBatch(ClusterModel& model, std::span<const DiskId> homes);
 
-// True if the disk keeps spinning for the next move, which would otherwise cost a start/stop cycle.
+// True if a source or a target keeps spinning for its next move, which would otherwise cost a
+// start/stop cycle.
 bool IsHeldForMoves(const ClusterModel& model, DiskId disk);
 
 // Keeps the servers of the batch powered, and removes those whose moves have ended.

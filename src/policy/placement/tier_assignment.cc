@@ -15,10 +15,19 @@ namespace {
 
 using Run = LayoutDraft::Run;
 
-constexpr std::array kTiers = {Tier::kHot, Tier::kWarm, Tier::kCold};
+constexpr std::array kTiers = {Tier::kHot, Tier::kPeriodic, Tier::kQuiet, Tier::kWarm, Tier::kCold};
 constexpr int kMaxAttemptCount = 6;
 // Among servers of similar contents, each tier gets some of every rack.
 constexpr double kRackPositionWeight = 0.3;
+
+// True if a run of `run_tier` wakes neither a disk of `disk_tier` nor its server too often.
+bool IsHarmless(Tier run_tier, Tier disk_tier) {
+  return disk_tier <= run_tier && (HasSleepingDisks(run_tier) || !HasSleepingDisks(disk_tier));
+}
+
+Tier PromoteTier(Tier tier) {
+  return tier == Tier::kCold ? Tier::kWarm : MakeTier(tier == Tier::kWarm, false);
+}
 
 // Returns the position of each disk's server: the core comes first, and then the hottest servers.
 // The previous tiers count, so that a plan does not reverse an unfinished one.
@@ -59,7 +68,9 @@ std::vector<size_t> RankServers(const ClusterModel& model, const LayoutDraft& dr
 }
 
 struct PackingOptions {
-  bool keeps_servers = false;  // A warm run stays unplaced rather than taking a further server.
+  bool keeps_servers = false;  // Only a hot or a cold run may take a further server.
+  // A tier takes the disks that hotter ones have left on their servers before any others.
+  bool fills_servers = false;
   bool may_use_headroom = false;
 };
 
@@ -102,7 +113,7 @@ class TierPacker {
   // Requires that PackRuns has placed every run.
   TierAssignment BuildAssignment() {
     CancelNeedlessMoves();
-    TierAssignment assignment;
+    TierAssignment assignment{.has_added_server = has_added_server_};
     for (const Disk* target : targets_) assignment.disk_indexes.push_back(target - disks_.data());
     for (const Disk& disk : disks_) assignment.disk_tiers.push_back(disk.tier);
     return assignment;
@@ -156,7 +167,8 @@ class TierPacker {
     const auto get_rank = [&](const Disk& disk) {
       const uint64_t size = disk.initial_sizes[std::to_underlying(tier)] +
                             (disk.previous_tier == tier ? disk.free_size / 2 : 0);
-      return std::tuple(std::max(disk.server_rank, last_server_rank_), UINT64_MAX - size,
+      return std::tuple(options_.fills_servers && disk.server_rank > last_hotter_rank_,
+                        std::max(disk.server_rank, last_server_rank_), UINT64_MAX - size,
                         std::reduce(disk.initial_sizes.begin(), disk.initial_sizes.end()));
     };
     Disk* best = nullptr;
@@ -193,6 +205,7 @@ class TierPacker {
       }
       return last_rank;
     };
+    last_hotter_rank_ = last_server_rank_;
     // The first pass finds the servers, and the second the best disks among all of theirs.
     last_server_rank_ = open_disks();
     for (Disk& disk : disks_) {
@@ -217,8 +230,9 @@ class TierPacker {
     for (uint32_t index = 0; index < draft_.runs.size(); ++index) {
       const Run& run = draft_.runs[index];
       if (run_tiers_[index] != tier || targets_[index] != nullptr) continue;
-      // Only a hot volume gains from its stripes.
-      Piece& piece = pieces_by_source[{run.volume_index, tier == Tier::kHot ? run.disk_index : 0}];
+      // Stripes would wake several disks.
+      Piece& piece =
+          pieces_by_source[{run.volume_index, HasSleepingDisks(tier) ? 0 : run.disk_index}];
       piece.run_indexes.push_back(index);
       piece.size += run.size;
       piece.load += run.load;
@@ -242,7 +256,7 @@ class TierPacker {
       const Disk* const disk = targets_[&other - draft_.runs.data()];
       if (!absl::c_linear_search(volume_disks, disk)) volume_disks.push_back(disk);
     }
-    const bool is_striped = tier == Tier::kHot && draft_.volumes[run.volume_index].is_small;
+    const bool is_striped = !HasSleepingDisks(tier) && draft_.volumes[run.volume_index].is_small;
     const double headroom_share = kParameters.migration.min_headroom_share;
     Disk* best = nullptr;
     std::tuple<bool, bool, bool, double, size_t> best_rank;
@@ -251,7 +265,7 @@ class TierPacker {
         continue;
       }
       const std::tuple rank(!HasSpace(disk, run.size, 1),
-                            tier == Tier::kHot && !is_striped
+                            !HasSleepingDisks(tier) && !is_striped
                                 ? false
                                 : absl::c_linear_search(volume_disks, &disk) == is_striped,
                             !HasSpace(disk, remaining_size, 1), tier == Tier::kCold ? 0 : disk.load,
@@ -263,19 +277,22 @@ class TierPacker {
     if (best == nullptr) {
       best = OpenDisk(tier, [&](const Disk& disk) {
         return CanTake(disk, run, headroom_share) &&
-               (!options_.keeps_servers || tier != Tier::kWarm ||
+               (!options_.keeps_servers || tier == Tier::kHot || tier == Tier::kCold ||
                 disk.server_rank <= last_server_rank_);
       });
-      if (best != nullptr) last_server_rank_ = std::max(last_server_rank_, best->server_rank);
+      if (best != nullptr && best->server_rank > last_server_rank_) {
+        last_server_rank_ = best->server_rank;
+        has_added_server_ = true;
+      }
     }
     return best;
   }
 
   // The least loaded disk of the tier or of a hotter one, whatever its load.
-  Disk* FindOverflowDisk(const Run& run, double headroom_share) {
+  Disk* FindOverflowDisk(const Run& run, Tier tier, double headroom_share) {
     Disk* best = nullptr;
     for (Disk& disk : disks_) {
-      if (disk.tier && CanTake(disk, run, headroom_share) &&
+      if (disk.tier && IsHarmless(tier, *disk.tier) && CanTake(disk, run, headroom_share) &&
           (best == nullptr || disk.load < best->load)) {
         best = &disk;
       }
@@ -290,12 +307,14 @@ class TierPacker {
     for (const uint32_t index : piece.run_indexes) {
       const Run& run = draft_.runs[index];
       if (disk == nullptr || !CanTake(*disk, run, 1) || !CanCarry(*disk, run.load) ||
-          (tier == Tier::kHot && disk_load > kParameters.migration.max_piece_load)) {
+          (!HasSleepingDisks(tier) && disk_load > kParameters.migration.max_piece_load)) {
         disk = FindDisk(run, tier, remaining_size);
         disk_load = 0;
       }
-      if (disk == nullptr) disk = FindOverflowDisk(run, kParameters.migration.min_headroom_share);
-      if (disk == nullptr && options_.may_use_headroom) disk = FindOverflowDisk(run, 0);
+      if (disk == nullptr) {
+        disk = FindOverflowDisk(run, tier, kParameters.migration.min_headroom_share);
+      }
+      if (disk == nullptr && options_.may_use_headroom) disk = FindOverflowDisk(run, tier, 0);
       remaining_size -= run.size;
       disk_load += run.load;
       if (disk == nullptr) {
@@ -311,8 +330,9 @@ class TierPacker {
     for (uint32_t index = 0; index < draft_.runs.size(); ++index) {
       const Run& run = draft_.runs[index];
       Disk& source = disks_[run.disk_index];
-      if (targets_[index] != &source && source.tier && *source.tier <= run_tiers_[index] &&
-          HasSpace(source, run.size, 1) && CanCarry(source, run.load)) {
+      if (targets_[index] != &source && source.tier &&
+          IsHarmless(run_tiers_[index], *source.tier) && HasSpace(source, run.size, 1) &&
+          CanCarry(source, run.load)) {
         AssignRun(index, source);
       }
     }
@@ -325,23 +345,23 @@ class TierPacker {
   std::vector<Disk> disks_;
   std::vector<Disk*> targets_;   // By run. Null until it is placed.
   size_t last_server_rank_ = 0;  // The servers up to this rank are in use.
+  size_t last_hotter_rank_ = 0;  // The same before the current tier.
+  bool has_added_server_ = false;
 };
 
 std::optional<TierAssignment> PackWithPromotions(const ClusterModel& model,
                                                  const LayoutDraft& draft,
                                                  std::span<const size_t> server_ranks,
-                                                 bool keeps_servers) {
-  std::vector<Tier> run_tiers;
-  run_tiers.reserve(draft.runs.size());
-  for (const Run& run : draft.runs) run_tiers.push_back(run.tier);
+                                                 std::vector<Tier> run_tiers,
+                                                 PackingOptions options) {
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     // Promotions do not help against the fragmentation of full servers.
-    const bool may_use_headroom = attempt >= kMaxAttemptCount / 2;
-    TierPacker packer(model, draft, server_ranks, run_tiers, {keeps_servers, may_use_headroom});
+    options.may_use_headroom = attempt >= kMaxAttemptCount / 2;
+    TierPacker packer(model, draft, server_ranks, run_tiers, options);
     const std::vector<uint32_t> unplaced_runs = packer.PackRuns();
     if (unplaced_runs.empty()) return packer.BuildAssignment();
     for (const uint32_t index : unplaced_runs) {
-      run_tiers[index] = run_tiers[index] == Tier::kCold ? Tier::kWarm : Tier::kHot;
+      run_tiers[index] = PromoteTier(run_tiers[index]);
     }
   }
   return std::nullopt;
@@ -353,9 +373,21 @@ std::vector<TierAssignment> ListTierAssignments(const ClusterModel& model,
                                                 const LayoutDraft& draft) {
   const std::vector<size_t> server_ranks = RankServers(model, draft);
   std::vector<TierAssignment> assignments;
-  for (const bool keeps_servers : {false, true}) {
-    if (auto assignment = PackWithPromotions(model, draft, server_ranks, keeps_servers)) {
+  // Sorting the servers too takes more moves, and gains nothing if enough of them are idle anyway.
+  for (const bool sorts_servers : {false, true}) {
+    std::vector<Tier> run_tiers;
+    run_tiers.reserve(draft.runs.size());
+    for (const Run& run : draft.runs) {
+      const bool can_sleep = HasSleepingDisks(run.tier);
+      run_tiers.push_back(
+          sorts_servers || run.tier == Tier::kCold ? run.tier : MakeTier(can_sleep, can_sleep));
+    }
+    for (const bool keeps_servers : {false, true}) {
+      const PackingOptions options{.keeps_servers = keeps_servers, .fills_servers = sorts_servers};
+      auto assignment = PackWithPromotions(model, draft, server_ranks, run_tiers, options);
+      if (!assignment) continue;
       assignments.push_back(*std::move(assignment));
+      if (!assignments.back().has_added_server) break;
     }
   }
   return assignments;

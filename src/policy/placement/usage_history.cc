@@ -18,12 +18,24 @@ constexpr double kLevelsPerDoubling = 8;
 void UsageHistory::ObserveState(Duration elapsed, size_t period, bool is_busy) {
   const double decay = GetDecayFactor(elapsed, kParameters.usage.busy_time_constant);
   observed_seconds_[period] = (observed_seconds_[period] * decay) + ToSeconds(elapsed);
-  busy_seconds_[period] = (busy_seconds_[period] * decay) + (is_busy ? ToSeconds(elapsed) : 0);
-  episode_seconds_ =
-      is_busy && period == kOffPeak ? (episode_seconds_ * decay) + ToSeconds(elapsed) : 0;
+  busy_seconds_[period] *= decay;
   if (period == kOffPeak) {
-    longest_episode_seconds_ = std::max(longest_episode_seconds_ * decay, episode_seconds_);
+    episode_seconds_ *= decay;
+    longest_episode_seconds_ *= decay;
   }
+  if (is_busy && period == kPeak) {
+    const double ramp_seconds = std::min(episode_seconds_, ToSeconds(kParameters.usage.ramp_time));
+    episode_seconds_ -= ramp_seconds;
+    busy_seconds_[kOffPeak] -= std::min(busy_seconds_[kOffPeak], ramp_seconds);
+    busy_seconds_[kPeak] += ToSeconds(elapsed);
+    remaining_ramp_time_ = kParameters.usage.ramp_time;
+  } else if (is_busy && remaining_ramp_time_ <= 0s) {
+    episode_seconds_ += ToSeconds(elapsed);
+    busy_seconds_[kOffPeak] += ToSeconds(elapsed);
+    return;
+  }
+  if (period == kOffPeak) remaining_ramp_time_ -= std::min(remaining_ramp_time_, elapsed);
+  longest_episode_seconds_ = std::max(longest_episode_seconds_, std::exchange(episode_seconds_, 0));
 }
 
 uint32_t UsageHistory::ObserveRuns(Duration elapsed, std::span<const RunPlacement> runs,
@@ -56,7 +68,8 @@ double UsageHistory::GetFirstReadRate() const {
 }
 
 double UsageHistory::ForecastOffPeakShare() const {
-  return (busy_seconds_[kOffPeak] - longest_episode_seconds_) /
+  return std::max(0.0,
+                  busy_seconds_[kOffPeak] - std::max(longest_episode_seconds_, episode_seconds_)) /
          std::max(observed_seconds_[kOffPeak], ToSeconds(kParameters.usage.min_observed_time));
 }
 
@@ -108,7 +121,7 @@ UsageHistory::Saved UsageHistory::Save() const {
                  busy_seconds_[kPeak],
                  {},
                  weighted_seconds_,
-                 longest_episode_seconds_};
+                 std::max(longest_episode_seconds_, episode_seconds_)};
   for (const double weight : run_weights_) {
     saved.run_levels.push_back(std::lround(kLevelsPerDoubling * std::log2(1 + weight)));
   }

@@ -29,6 +29,8 @@ class UsageHistory {
     double longest_episode_seconds = 0;
   };
 
+  // The ramps before and after a peak do not count as busy off-peak time, because all volumes share
+  // them.
   void ObserveState(Duration elapsed, size_t period, bool is_busy);
   // `read_counts` is VolumeReport::run_read_counts. The first after a restore is only a baseline.
   // Returns the index of the run with the most new reads.
@@ -54,9 +56,10 @@ class UsageHistory {
  private:
   PeriodValues observed_seconds_{};
   PeriodValues busy_seconds_{};
-  double episode_seconds_ = 0;  // Of the current off-peak episode.
-  double longest_episode_seconds_ = 0;
-  std::vector<double> run_weights_;  // Decayed sums of the capped read counts of each sample.
+  double episode_seconds_ = 0;          // Of the current off-peak episode.
+  double longest_episode_seconds_ = 0;  // Of the earlier ones.
+  Duration remaining_ramp_time_{};      // After a peak in which the volume was busy.
+  std::vector<double> run_weights_;     // Decayed sums of the capped read counts of each sample.
   std::vector<uint32_t> read_counts_;
   double total_weight_ = 0;
   double weighted_seconds_ = 0;

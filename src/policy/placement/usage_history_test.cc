@@ -33,6 +33,17 @@ TEST_F(UsageHistoryTest, RandomVariationLeavesTheSharesOfTheBytes) {
   EXPECT_THAT(usage_.EstimateReadShares(runs_, {}), Each(DoubleNear(0.1, 1e-9)));
 }
 
+TEST_F(UsageHistoryTest, RampsOfThePeakAreNotBusyOffPeakTime) {
+  ObserveOffPeak(5h, /*is_busy=*/false);
+  ObserveOffPeak(40min, /*is_busy=*/true);
+  usage_.ObserveState(10h, kPeak, /*is_busy=*/true);
+  ObserveOffPeak(40min, /*is_busy=*/true);
+  ObserveOffPeak(2h, /*is_busy=*/false);
+  EXPECT_NEAR(usage_.GetBusyShare(kOffPeak), 0, 1e-9);
+  ObserveOffPeak(40min, /*is_busy=*/true);
+  EXPECT_GT(usage_.GetBusyShare(kOffPeak), 0.07);
+}
+
 TEST_F(UsageHistoryTest, LongScanCountsLessThanRepeatedBursts) {
   for (const uint32_t count : {30, 30, 60, 60, 90, 90}) ObserveCounts({count});
   ObserveCounts({90, 500'000});

@@ -12,9 +12,12 @@ namespace {
 constexpr double kCongestedReadShare = 0.1;
 constexpr double kMinQueuedReadCount = 10;
 
-bool IsBusy(const ClusterModel& model, const VolumeModel& volume) {
+// Off-peak, a wrong forecast or two bursts in a row would outweigh the rest of the history.
+bool IsBusy(const ClusterModel& model, const VolumeModel& volume, size_t period) {
   const VolumeStates::Volume& state = model.GetState(volume);
-  return state.is_awake() && state.stall_decision == StallDecision::kNone && !state.is_commanded;
+  return state.is_awake() && state.stall_decision == StallDecision::kNone && !state.is_commanded &&
+         (period == kPeak || volume.history.IsSteady() ||
+          state.power_state == VolumePowerState::kActive);
 }
 
 size_t GetPeriod(const ClusterModel& model) {
@@ -42,8 +45,12 @@ double MeasureStallPrice(const ClusterModel& model) {
   ptrdiff_t spinning_count = 0;
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
-      const StallDecision decision = model.decisions.sleep.disks[disk.id].stall_decision;
-      if (decision == StallDecision::kNone || disk_rates[disk.id] <= 0) continue;
+      const VolumeStates::Disk& state = model.decisions.sleep.disks[disk.id];
+      const StallDecision decision = state.stall_decision;
+      if (decision == StallDecision::kNone || state.has_exceeded_allowance ||
+          disk_rates[disk.id] <= 0) {
+        continue;
+      }
       rates.push_back(disk_rates[disk.id]);
       if (decision == StallDecision::kOverBudget) ++spinning_count;
     }
@@ -120,7 +127,7 @@ void LearnUsage(ClusterModel& model) {
   }
   for (auto& [id, volume] : model.volumes) {
     if (volume.age <= kParameters.volumes.unread_hold_time + elapsed) continue;
-    volume.history.usage().ObserveState(elapsed, period, IsBusy(model, volume));
+    volume.history.usage().ObserveState(elapsed, period, IsBusy(model, volume, period));
   }
 
   prices.unsampled_run_time += elapsed;

@@ -35,7 +35,11 @@ HomeGroup BuildHomeGroup(const RunPlacement& run, std::span<const HomeRecord> ho
     if (home.is_readable && home.is_damaged) group.damaged_disks.push_back(home.disk);
   }
   // A home is dropped only after the others are verified.
-  if (std::ranges::any_of(homes, &HomeRecord::is_leaving)) group.copy_targets = run.disks;
+  if (std::ranges::any_of(homes, &HomeRecord::is_leaving)) {
+    group.is_copy_complete =
+        group.copy_targets.empty() && std::ranges::none_of(homes, &HomeRecord::IsPartial);
+    group.copy_targets = run.disks;
+  }
   // A partial home is the source of some ranges, or regains the others after its return.
   for (const HomeRecord& home : homes) {
     if (home.IsPartial() && !absl::c_linear_search(group.copy_targets, home.disk)) {
@@ -75,7 +79,9 @@ VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const VolumeState& st
     HomeGroup group = BuildHomeGroup(runs[index], homes);
     auto merged = std::ranges::find_if(layout.groups, [&](const HomeGroup& other) {
       return other.readable_disks == group.readable_disks &&
-             other.copy_targets == group.copy_targets && other.damaged_disks == group.damaged_disks;
+             other.copy_targets == group.copy_targets &&
+             other.damaged_disks == group.damaged_disks &&
+             other.is_copy_complete == group.is_copy_complete;
     });
     if (merged == layout.groups.end()) merged = layout.groups.insert(merged, std::move(group));
     merged->read_share += layout.run_read_shares[index];

@@ -16,6 +16,10 @@ struct HomeGroup {
   double share = 0;                               // Of the volume's bytes.
   double read_share = 0;                          // Of the volume's home reads.
   std::vector<DiskId> damaged_disks;  // The readable ones that cannot serve all of a run.
+  // `copy_targets` only confirm their watermarks, which a mounted disk does in standby.
+  bool is_copy_complete = false;
+
+  bool is_copying() const { return !copy_targets.empty() && !is_copy_complete; }
 };
 
 // The space that one volume occupies or has reserved on one disk.

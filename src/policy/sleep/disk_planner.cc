@@ -44,7 +44,7 @@ void MarkServingDisk(const ClusterModel& model, const VolumeModel& volume, DiskI
 
 void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeGroup& group,
                HomeTerms& uses) {
-  for (const DiskId id : group.copy_targets) uses[id].is_copying = true;
+  for (const DiskId id : group.copy_targets) uses[id].is_copying |= group.is_copying();
   const VolumeStates::Volume& state = model.GetState(volume);
   bool has_home = false;
   bool has_spinning_home = false;
@@ -57,11 +57,11 @@ void MarkGroup(const ClusterModel& model, const VolumeModel& volume, const HomeG
     // end, and the disk would attract the reads of its other volumes.
     if (!has_home || (is_spinning && !has_spinning_home && state.is_awake())) {
       MarkServingDisk(model, volume, id, state.cause, use);
-      use.is_copying |= !group.copy_targets.empty();
+      use.is_copying |= group.is_copying();
     } else if (state.power_state == VolumePowerState::kActive) {
       const bool is_overloaded = state.last_overload_time && !state.is_commanded;
       MarkServingDisk(model, volume, id, is_overloaded ? EnergyCause::kReadLoad : state.cause, use);
-      use.is_copying |= !group.copy_targets.empty();
+      use.is_copying |= group.is_copying();
     }
     if (volume.volume_class() == VolumeClass::kLatency) use.has_latency_home = true;
     if (!disk.is_avoided) {

@@ -146,6 +146,7 @@ void SpendStallBudget(const ClusterModel& model, std::span<const VolumeModel* co
       const auto entry = disk_candidates.find(&disk);
       VolumeStates::Disk& state = states.disks[disk.id];
       state.stall_decision = DecideWithoutCandidate(state, must_spin[disk.id]);
+      state.has_exceeded_allowance = must_spin[disk.id];
       state.needs_slot_power = false;
       if (entry == disk_candidates.end()) continue;
       const bool is_cold = IsCold(model, first_read_rates[disk.id]);

@@ -16,7 +16,7 @@ namespace spindown::flow {
 namespace {
 
 constexpr Duration kMinDefaultStep = 5s;
-constexpr double kMaxLogFillLead = 0.5;
+constexpr double kMaxLogFillLead = 0.25;
 
 // The nodes report after each step, so nothing in the control plane needs to be faster. No process
 // fails, so the timeouts have no other effect.

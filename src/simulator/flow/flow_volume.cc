@@ -168,10 +168,6 @@ void FlowVolume::UpdateHomes() {
       }
     }
     if (has_completed_copy) {
-      // As in manager::HomeDropper, every remaining home confirms its watermark.
-      for (const FlowHome& home : runs_[index].homes) {
-        if (home.disk->IsAvailable()) home.disk->AddBackgroundWork(0, 0);
-      }
       has_layout_changed_ = true;
       ReconcileHomes(index);
     }
