@@ -1243,7 +1243,7 @@ components:
       type: object
       additionalProperties: false
       required: [total_bytes, placed_bytes, unlisted_bytes, unlisted_volume_count, max_volume_bytes,
-                 unrepairable_nodes]
+                 unrepairable_nodes, unrepairable_racks, repair_reserve_bytes]
       properties:
         total_bytes: {type: integer, description: Space for homes on the disks in service.}
         placed_bytes: {type: integer, description: Space that all replicas reserve.}
@@ -1254,6 +1254,13 @@ components:
           type: array
           items: {type: string}
           description: Nodes whose homes would not fit on the others after its failure.
+        unrepairable_racks:
+          type: array
+          items: {type: string}
+          description: Racks whose homes would not fit outside it after the failure of all its nodes.
+        repair_reserve_bytes:
+          type: integer
+          description: Free space that new and resized volumes leave for the repair of a server.
     UnlistedList:
       type: object
       additionalProperties: false

@@ -458,6 +458,7 @@ TEST_F(PowerPolicyTest, OffloadSleepsSixtySecondsAfterTheLastRead) {
 class PowerCapTest : public PolicyFixture {
  protected:
   void StartBusyCluster(VolumeClass volume_class = VolumeClass::kStandard) {
+    config_.policy.partner_count = 1;
     StartCluster(20, 1);
     for (int index = 0; index < 7; ++index) read_rates_[CreateVolume(770 * kGiB, volume_class)] = 1;
     RunFor(1h);

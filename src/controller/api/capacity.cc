@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "controller/volumes/volume_creator.h"
 #include "metadata/home_checkpoint_limits.h"
+#include "policy/placement/repair_reserve.h"
 
 namespace spindown {
 namespace {
@@ -42,7 +44,7 @@ struct FreeSpace {
   uint64_t total_size = 0;
 };
 
-uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size) {
+uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size, uint64_t reserved_size) {
   constexpr uint64_t kRunsPerDisk = 32;
   uint64_t run_size = extent_size;
   for (const auto& [id, node] : cluster.nodes()) {
@@ -50,12 +52,24 @@ uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size)
   }
   const FreeSpace space(cluster, run_size);
   std::map<FailureDomain, uint64_t> domain_sizes;
-  uint64_t max_size = space.total_size / 2;
+  uint64_t max_size = (space.total_size - std::min(space.total_size, reserved_size)) / 2;
   for (const auto [id, size] : space.node_sizes) {
     const uint64_t domain_size = domain_sizes[cluster.domains().GetDomain(id)] += size;
     max_size = std::min(max_size, space.total_size - domain_size);
   }
   return std::min(AlignDown(max_size, extent_size), kMaxVolumeSize);
+}
+
+// `demand` is that of all `failed_nodes`.
+bool CanRepair(const RepairDemands::Node& demand, std::span<const NodeId> failed_nodes,
+               const FreeSpace& space) {
+  uint64_t free_size = space.total_size;
+  for (const NodeId id : failed_nodes) free_size -= space.node_sizes.at(id);
+  return demand.size <= free_size &&
+         std::ranges::all_of(demand.partner_sizes, [&](const auto& partner) {
+           return std::ranges::count(failed_nodes, partner.first) > 0 ||
+                  partner.second <= free_size - space.node_sizes.at(partner.first);
+         });
 }
 
 }  // namespace
@@ -87,19 +101,35 @@ void RepairDemands::AddShares(const Shares& shares) {
 }
 
 SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, const RepairDemands& demands,
-                                   uint64_t extent_size) {
-  SpaceHeadroom headroom{.max_volume_bytes = ComputeMaxVolumeSize(cluster, extent_size)};
+                                   const Config& config) {
+  const uint64_t reserved_size = ComputeRepairReserve(config.policy, cluster.observation());
+  SpaceHeadroom headroom{
+      .max_volume_bytes = ComputeMaxVolumeSize(cluster, config.disk.extent_size, reserved_size),
+      .repair_reserve_bytes = reserved_size};
   std::map<uint64_t, FreeSpace> spaces;  // By run size.
+  const auto can_repair = [&](const RepairDemands::Node& demand, std::span<const NodeId> nodes) {
+    const uint64_t run_size = demand.max_run_size;
+    return demand.size == 0 ||
+           CanRepair(demand, nodes, spaces.try_emplace(run_size, cluster, run_size).first->second);
+  };
+  struct Rack {
+    std::vector<NodeId> nodes;
+    RepairDemands::Node demand;
+  };
+  std::map<std::string, Rack> racks;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (cluster.domains().IsInRack(id)) racks[node.record().rack].nodes.push_back(id);
+  }
   for (const auto& [id, demand] : demands.nodes) {
-    const FreeSpace& space =
-        spaces.try_emplace(demand.max_run_size, cluster, demand.max_run_size).first->second;
-    const uint64_t free_size = space.total_size - space.node_sizes.at(id);
-    const auto lacks_space = [&](const auto& partner) {
-      return partner.second > free_size - space.node_sizes.at(partner.first);
-    };
-    if (demand.size > free_size || std::ranges::any_of(demand.partner_sizes, lacks_space)) {
-      headroom.unrepairable_nodes.push_back(id);
-    }
+    if (!can_repair(demand, {&id, 1})) headroom.unrepairable_nodes.push_back(id);
+    if (!cluster.domains().IsInRack(id)) continue;
+    RepairDemands::Node& sum = racks[cluster.nodes().at(id).record().rack].demand;
+    sum.size += demand.size;
+    sum.max_run_size = std::max(sum.max_run_size, demand.max_run_size);
+    for (const auto [partner, size] : demand.partner_sizes) sum.partner_sizes[partner] += size;
+  }
+  for (const auto& [name, rack] : racks) {
+    if (!can_repair(rack.demand, rack.nodes)) headroom.unrepairable_racks.push_back(name);
   }
   return headroom;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "controller/state/cluster_state.h"
@@ -19,11 +20,13 @@ struct ClusterCapacity {
 
 ClusterCapacity SumCapacity(const ClusterState& cluster);
 
-// What the free space allows. Both fields err on the safe side by up to one run for each disk.
+// What the free space allows. The fields err on the safe side by up to one run for each disk.
 struct SpaceHeadroom {
   uint64_t max_volume_bytes = 0;  // Of a new volume with two replicas.
   // The nodes whose homes could not all be rebuilt after the failure of that one node.
   std::vector<NodeId> unrepairable_nodes;
+  std::vector<std::string> unrepairable_racks;  // Likewise, after the failure of all its nodes.
+  uint64_t repair_reserve_bytes = 0;            // `max_volume_bytes` excludes it.
 };
 
 // The homes that the failure of each node would destroy.
@@ -51,6 +54,6 @@ struct RepairDemands {
 };
 
 SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, const RepairDemands& demands,
-                                   uint64_t extent_size);
+                                   const Config& config);
 
 }  // namespace spindown

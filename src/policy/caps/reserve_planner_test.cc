@@ -8,6 +8,7 @@ class BootBudgetTest : public PolicyFixture {
  protected:
   BootBudgetTest() {
     config_.policy.shed_reserve_percent = 50;
+    config_.policy.partner_count = 1;
     StartCluster(20, 1);
     for (int count = 0; count < 10; ++count) CreateVolume(kHomeCapacity / 16 * 15);
     read_rates_[1] = 1000;  // Funds the stall budget.

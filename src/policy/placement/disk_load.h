@@ -25,14 +25,14 @@ struct RunLoad {
 struct DiskLoad {
   DiskId id;
   bool can_start_move = false;  // It can copy, and has no move.
-  bool has_move = false;
+  size_t move_count = 0;
   double load = 0;
   uint64_t resident_size = 0;
   std::vector<RunLoad> runs;
 
   void AddMove() {
     can_start_move = false;
-    has_move = true;
+    ++move_count;
   }
 };
 

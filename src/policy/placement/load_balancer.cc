@@ -12,19 +12,21 @@ constexpr double kOverloadFraction = 1.1;
 constexpr double kModerateLoadFraction = 0.85;
 // Spreading must leave a target at most this share of the load that the source keeps.
 constexpr double kMaxTargetShare = 0.8;
+// Of a disk that depends on second homes. Their stripe supplies the copies, over one link.
+constexpr size_t kMaxUrgentMoveCount = 8;
 
 // Prefers the tier of the source. Of the targets that stay at a moderate load, a resident run
 // prefers the core, and there a disk that spins all night anyway. Next comes the same server, which
 // keeps it mirrored to one partner, and then a disk that already holds the volume.
 DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskTiers& tiers,
-                              const DiskLoad& source, const RunLoad& run, ClusterLoad& cluster) {
+                              const DiskLoad& source, const RunLoad& run, ClusterLoad& cluster, absl::FunctionRef<bool(const DiskLoad&)> is_eligible) {
   DiskLoad* target = nullptr;
   std::tuple<bool, double, bool, bool, bool, bool, bool, double> best_rank;
   for (DiskLoad& disk : cluster | std::views::join) {
     const double load = disk.load + run.load;
     const bool is_remote = disk.id.node != source.id.node;
     if (!disk.can_start_move || load > kMaxTargetShare * (source.load - run.load) ||
-        (is_remote && !model.HasLastHomes(model.nodes[disk.id.node]))) {
+        (is_remote && !model.HasLastHomes(model.nodes[disk.id.node])) || !is_eligible(disk)) {
       continue;
     }
     const std::tuple rank(tiers[disk.id] != tiers[source.id], std::max(load, kModerateLoadFraction),
@@ -59,14 +61,46 @@ std::optional<HomeMove> FindNextMove(const ClusterModel& model, const SpaceMap& 
                   "it frees space for another run"};
 }
 
+// A disk beyond the overload factor would collapse after the loss of its second homes, so several
+// runs leave it at once. They take the headroom of other disks, because each exchange would wait
+// for a write to this one.
+void PlanUrgentMoves(const ClusterModel& model, const SpaceMap& space, const DiskTiers& tiers,
+                     DiskLoad& source, ClusterLoad& cluster, std::vector<HomeMove>& moves) {
+  const auto can_supply_copy = [&](DiskId home) {
+    return CanMoveHomes(model.nodes[home.node]) && IsSpinning(model.GetDisk(home).report.state);
+  };
+  std::ranges::stable_sort(source.runs, std::greater(), &RunLoad::load);
+  for (const RunLoad& run : source.runs) {
+    if (source.move_count >= kMaxUrgentMoveCount || source.load <= kOverloadFraction) return;
+    if (IsMoving(*run.volume->observation, run.index) ||
+        !std::ranges::all_of(run.other_homes(), can_supply_copy)) {
+      continue;
+    }
+    DiskLoad* const target =
+        FindSpreadingTarget(model, tiers, source, run, cluster, [&](const DiskLoad& disk) {
+          return space.GetFreeSize(disk.id) >= run.size() &&
+                 KeepsSeparation(model, run.other_homes(), source.id, disk.id);
+        });
+    if (target == nullptr) return;
+    moves.push_back({run.record().id, run.index, source.id, target->id,
+                     "its disk could not serve it without its second home"});
+    source.load -= run.load;
+    source.AddMove();
+    target->AddMove();
+  }
+}
+
 }  // namespace
 
 bool PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, const DiskTiers& tiers,
                         ClusterLoad& cluster, std::vector<HomeMove>& moves) {
   for (DiskLoad& source : cluster | std::views::join) {
+    if (source.load > kParameters.volumes.overload_factor && CanCopy(model, space, source.id)) {
+      PlanUrgentMoves(model, space, tiers, source, cluster, moves);
+    }
     if (!source.can_start_move || source.load <= kOverloadFraction) continue;
     const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
-    DiskLoad* const target = FindSpreadingTarget(model, tiers, source, busiest, cluster);
+    DiskLoad* const target = FindSpreadingTarget(model, tiers, source, busiest, cluster, [](const DiskLoad&) { return true; });
     if (target == nullptr ||
         !KeepsSeparation(model, busiest.other_homes(), source.id, target->id)) {
       continue;
@@ -78,7 +112,7 @@ bool PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, const 
     }
   }
   return std::ranges::any_of(cluster | std::views::join, [](const DiskLoad& disk) {
-    return disk.has_move && disk.load > kOverloadFraction;
+    return disk.move_count > 0 && disk.load > kOverloadFraction;
   });
 }
 

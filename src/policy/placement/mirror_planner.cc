@@ -52,7 +52,7 @@ bool CanMirror(const ClusterModel& model, const VolumeModel& volume, const RunPl
                const ClusterLoad& cluster) {
   const DiskId first = run.disks.front();
   return run.disks.size() == volume.observation->record.replica_count &&
-         model.nodes[first.node].is_running() && !cluster[first.node][first.index].has_move &&
+         model.nodes[first.node].is_running() && cluster[first.node][first.index].move_count == 0 &&
          std::ranges::all_of(run.disks, [&](DiskId disk) {
            return model.GetDisk(disk).is_usable &&
                   model.IsPermanent(model.nodes[disk.node]) == (disk == first);

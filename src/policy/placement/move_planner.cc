@@ -8,6 +8,7 @@
 #include "policy/placement/mirror_planner.h"
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
+#include "policy/placement/space_balancer.h"
 
 namespace spindown {
 
@@ -80,6 +81,7 @@ std::vector<HomeMove> MovePlanner::SelectMoves(const ClusterObservation& cluster
   if (model_.config.policy.consolidates_volumes) {
     consolidation_planner_.PlanMoves(model_, space_, moves);
   }
+  if (moves.empty()) moves = PlanRebalancingMoves(model_, space_);
   return moves;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "policy/placement/partner_selection.h"
 
 namespace spindown {
 namespace {
@@ -49,7 +50,9 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
 }  // namespace
 
 bool ShouldStripeLaterHomes(const ClusterModel& model, const VolumeRecord& volume) {
-  return model.kind == PolicyKind::kAdaptive && volume.volume_class != VolumeClass::kArchive;
+  // With one partner, its link bounds the repair of an archive server in any case.
+  return model.kind == PolicyKind::kAdaptive &&
+         (volume.volume_class != VolumeClass::kArchive || GetPartnerCount(model) > 1);
 }
 
 Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,

@@ -178,6 +178,16 @@ TEST_F(PlacementTest, BusyVolumeIsSpreadOverFullDisksAndMovesStop) {
   EXPECT_GE(ListDisks(busy, 0).size(), 3);
 }
 
+TEST_F(PlacementTest, DiskThatDependsOnSecondHomesLosesSeveralRunsAtOnce) {
+  StartCluster(4, 12);
+  const VolumeId busy = CreateVolume(500 * kGiB);
+  read_rates_[busy] = 400;
+  RunFor(10min);
+  ASSERT_EQ(ListDisks(busy, 0).size(), 1);
+  ApplyMoves();
+  EXPECT_EQ(ListDisks(busy, 0).size(), 9);
+}
+
 TEST_F(PlacementTest, BusyVolumeIsNotSpreadWhileACapKeepsServersOff) {
   StartCluster(4, 6);
   read_rates_[CreateVolume(500 * kGiB)] = 80;

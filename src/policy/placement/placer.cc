@@ -1,6 +1,10 @@
 #include "policy/placement/placer.h"
 
+#include <algorithm>
+
+#include "base/text.h"
 #include "policy/placement/placement.h"
+#include "policy/placement/repair_reserve.h"
 
 namespace spindown {
 namespace {
@@ -16,6 +20,7 @@ class SpaceMapPlacer final : public Placer {
     for (const auto& [id, node] : plan.nodes) {
       if (node.should_be_powered) model_.decisions.demands.Raise(id, NodeDemand::kReserve);
     }
+    repair_reserve_ = ComputeRepairReserve(model_.config.policy, cluster);
     needs_powered_home_ = plan.is_hard_cap_reached;
   }
 
@@ -28,7 +33,12 @@ class SpaceMapPlacer final : public Placer {
 
   Result<std::vector<RunPlacement>> PlaceRuns(const VolumeRecord& volume) override {
     SpaceMap::VolumeUsage previous = space_.GetVolumeUsage(volume.id);
+    const uint64_t usable_size = space_.SumUsableSizes();
     auto runs = PlaceNewRuns(model_, volume, needs_powered_home_, space_);
+    if (runs) {
+      const Result<> checked = CheckRepairReserve(volume, *runs, usable_size);
+      if (!checked) runs = ForwardError(checked);
+    }
     if (!runs) space_.SetVolumeUsage(volume.id, std::move(previous));
     return runs;
   }
@@ -36,8 +46,26 @@ class SpaceMapPlacer final : public Placer {
   uint64_t GetUsedSize(DiskId disk) const override { return space_.GetUsedSize(disk); }
 
  private:
+  // `usable_size` is from before the placement, like the size that `status` reports as fitting.
+  // A snapshot store may use the reserve, because writes wait for it.
+  Result<> CheckRepairReserve(const VolumeRecord& volume, std::span<const RunPlacement> runs,
+                              uint64_t usable_size) const {
+    uint64_t size = 0;
+    for (const RunPlacement& run : runs) size += run.is_internal() ? 0 : run.GetReservedSize();
+    const uint64_t max_size =
+        (usable_size - std::min(usable_size, repair_reserve_)) / volume.replica_count;
+    if (repair_reserve_ == 0 || size <= max_size) return {};
+    return MakeError(ErrorCode::kNoSpace,
+                     "size={} needs {} more, but only {} fit with {} replicas beside the {} that are "
+                     "reserved for the repair of a server; add servers, or set "
+                     "policy.reserve_repair_space=false",
+                     FormatSize(volume.size), FormatSize(size), FormatSize(max_size),
+                     volume.replica_count, FormatSize(repair_reserve_));
+  }
+
   ClusterModel model_;  // Without volumes.
   SpaceMap space_{model_};
+  uint64_t repair_reserve_ = 0;
   bool needs_powered_home_ = false;
 };
 

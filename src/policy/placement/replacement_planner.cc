@@ -21,6 +21,7 @@ class ReplacementPlanner {
   std::vector<HomeMove> PlanMoves() && {
     for (const auto& [id, volume] : model_.volumes) RevertRepairs(*volume.observation);
     std::vector<PendingRun> runs = ListPendingRuns();
+    max_incoming_size_ = ComputeMaxIncomingSize(runs);
     for (const Remedy remedy :
          {Remedy::kSeparateRacks, Remedy::kSeparateNodes, Remedy::kFewerHomes}) {
       for (PendingRun& run : runs) {
@@ -82,6 +83,17 @@ class ReplacementPlanner {
       }
     }
     return runs;
+  }
+
+  // Divides the copies among as many targets as a server has partners to read from. More targets
+  // would not be faster, and each one with first homes stays powered.
+  uint64_t ComputeMaxIncomingSize(std::span<const PendingRun> runs) const {
+    const size_t partner_count = GetPartnerCount(model_);
+    if (partner_count == 1) return UINT64_MAX;
+    uint64_t size = space_.SumIncomingSizes();
+    for (const PendingRun& run : runs) size += run.volume->record.runs[run.index].range.length;
+    return std::max(size / partner_count,
+                    static_cast<uint64_t>(model_.disk_costs.mean_capacity / 2));
   }
 
   // Leaves the pending runs to ReplaceHomes.
@@ -152,7 +164,8 @@ class ReplacementPlanner {
                                  .is_repair = is_repair,
                                  .volume_size = volume.size,
                                  .min_size = volume.runs[run.index].range.length,
-                                 .other_homes = other_homes};
+                                 .other_homes = other_homes,
+ .max_incoming_size = is_repair ? max_incoming_size_ : UINT64_MAX};
     const auto is_eligible = [&](NodeId node) {
       return is_repair || !MayMergeRacks(source->node, node, other_homes);
     };
@@ -199,6 +212,7 @@ class ReplacementPlanner {
   const ClusterModel& model_;
   std::set<DiskId> lost_disks_;
   SpaceMap& space_;
+  uint64_t max_incoming_size_ = UINT64_MAX;
   std::vector<HomeMove> moves_;
 };
 

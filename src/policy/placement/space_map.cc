@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -14,6 +15,21 @@ namespace {
 constexpr uint64_t kRunsPerDisk = 32;
 // A manager copies one run at a time to each disk, and this many disks fill a server's link.
 constexpr size_t kRepairStripeWidth = 8;
+// A volume of more than this share of a disk alternates between two partners. Then the loss of one
+// leaves at most half of a disk to be read, and the loss of a disk is repaired over two links.
+constexpr double kMaxDiskShareOfPartner = 0.5;
+constexpr size_t kMaxVolumePartnerCount = 2;
+// Further partners start on empty servers only while this many of those remain for each partner.
+// The last first homes then fill the partners that are already started.
+constexpr size_t kMinEmptyNodesPerPartner = 2;
+
+// Values of GetRoleMismatch, from best to worst.
+constexpr int kPreferredEmptyNode = 0;
+constexpr int kSameRole = 1;
+constexpr int kEmptyNode = 2;
+constexpr int kSaturatedNode = 3;
+constexpr int kOtherClass = 4;
+constexpr int kOtherGear = 5;
 
 // A tiny disk must not shorten the runs so far that the other disks reach their count of homes.
 uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& cluster) {
@@ -30,6 +46,7 @@ uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& 
 
 void SpaceMap::UpdateNodes(const ClusterObservation& cluster, std::span<const DiskId> lost_disks) {
   max_run_size_ = ComputeMaxRunSize(model_, cluster);
+  partner_count_ = GetPartnerCount(model_);
   nodes_.resize(model_.nodes.size());
   racks_.clear();
   first_gear_node_count_ = 0;
@@ -58,7 +75,7 @@ void SpaceMap::UpdateNodes(const ClusterObservation& cluster, std::span<const Di
     racks_.resize(rack_indexes.size());
     RackSpace& rack = racks_[node.rack_index];
     rack.capacity += node.capacity;
-    for (const DiskSpace& space : node.disks) rack.free_size += space.free_size;
+    for (const DiskSpace& space : node.disks) CountFreeSize(rack, space, 1);
     CountNodeInRack(node, 1);
   }
 }
@@ -76,13 +93,19 @@ void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout)
                    1);
   }
   for (const HomeGroup& group : layout.groups) {
-    const auto size = static_cast<uint64_t>(group.share * static_cast<double>(record.size));
+    const auto size = static_cast<uint64_t>(
+        std::llround(group.share * static_cast<double>(record.GetPlacedSize())));
+    for (const DiskId disk : group.copy_targets) {
+      if (!absl::c_linear_search(group.readable_disks, disk)) usage.disks[disk].incoming_size += size;
+    }
     for (const DiskId disk : group.readable_disks) {
       for (const DiskId other : group.readable_disks) {
         if (other.node != disk.node) usage.mirrored_sizes[{disk.node, other.node}] += size;
       }
       for (const DiskId other : group.copy_targets) {
-        if (other.node != disk.node) usage.mirrored_sizes[{disk.node, other.node}] += size;
+        if (other.node == disk.node) continue;
+        usage.mirrored_sizes[{disk.node, other.node}] += size;
+        usage.mirrored_sizes[{other.node, disk.node}] += size;
       }
     }
   }
@@ -112,6 +135,18 @@ bool SpaceMap::HasFullHomeList() const {
   });
 }
 
+uint64_t SpaceMap::SumIncomingSizes() const {
+  uint64_t size = 0;
+  for (const NodeSpace& node : nodes_) size += node.usage.incoming_size;
+  return size;
+}
+
+uint64_t SpaceMap::SumUsableSizes() const {
+  uint64_t size = 0;
+  for (const RackSpace& rack : racks_) size += rack.usable_size;
+  return size;
+}
+
 bool SpaceMap::IsSeparate(NodeId node, std::span<const DiskId> homes) const {
   return std::ranges::all_of(
       homes, [&](DiskId home) { return model_.domains.AreSeparate(home.node, node); });
@@ -128,11 +163,46 @@ SpaceMap::Fit SpaceMap::GetBestFit(NodeId node, const Query& query, bool is_part
 
 std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
                                          absl::FunctionRef<bool(NodeId)> is_eligible) const {
+  const Query query{request, GetVolumeUsage(request.volume), IsSmall(request),
+                    GetStripeWidth(request), GetVolumePartnerCount(request)};
+  const PartnerChoice partner = FindPartner(query);
+  if (partner.prefers_new_partner) {
+    if (const std::optional<DiskId> disk = FindNewPartnerDisk(query, is_eligible)) return disk;
+  }
+  return FindBestDisk(query, partner.node, is_eligible);
+}
+
+// Unlike FindBestDisk, it makes no compromise, because the present partners are an alternative.
+std::optional<DiskId> SpaceMap::FindNewPartnerDisk(
+    const Query& query, absl::FunctionRef<bool(NodeId)> is_eligible) const {
+  size_t empty_node_count = 0;
+  for (const RackSpace& rack : racks_) empty_node_count += rack.empty_node_count;
+  // A repair is what the empty servers are kept for. `always-on` needs them for first homes.
+  const bool may_use_empty_node =
+      query.is_repair || (model_.kind != PolicyKind::kAlwaysOn &&
+                          empty_node_count > kMinEmptyNodesPerPartner * partner_count_);
+  const std::optional<size_t> required_rack = FindRequiredRack(query);
+  const auto& partners = nodes_[query.other_homes.front().node].mirrored_sizes;
+  return FindBestDisk(query, /*partner=*/0, [&](NodeId id) {
+    const NodeSpace& node = nodes_[id];
+    const bool has_role = node.usage.size == 0 ? may_use_empty_node
+                                               : GetRoleMismatch(node, query, true) == kSameRole;
+    return has_role && !partners.contains(id) && is_eligible(id) &&
+           IsSeparate(id, query.other_homes) && !model_.nodes[id].is_in_maintenance &&
+           !model_.nodes[id].is_rack_down &&
+           required_rack.value_or(node.rack_index) == node.rack_index &&
+           GetBestFit(id, query, /*is_partner=*/false) < Fit::kUsesHeadroom &&
+           !IsSaturated(id, query, Fit::kOvercrowded);
+  });
+}
+
+std::optional<DiskId> SpaceMap::FindBestDisk(const Query& query, NodeId partner,
+                                             absl::FunctionRef<bool(NodeId)> is_eligible) const {
   using Rank = std::tuple<bool, bool, bool, bool, Fit, bool, int, uint64_t, LocalityRank,
                           std::pair<double, uint64_t>, NodeId>;
-  const Query query{request, GetVolumeUsage(request.volume), IsSmall(request),
-                    GetStripeWidth(request)};
-  const NodeId partner = FindPartner(request);
+  const HomeRequest& request = query;
+  // With several partners, a server that is partly filled has space for a further share.
+  const bool has_partner = partner != 0 || partner_count_ > 1;
   const std::optional<size_t> required_rack = FindRequiredRack(request);
   std::optional<Rank> best;
   const auto rank_node = [&](NodeId id) {
@@ -142,13 +212,17 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
     // `always-on` gains nothing from packing, so it spreads the load over the nodes.
     Rank rank(shares_rack, model_.nodes[id].is_in_maintenance, model_.nodes[id].is_rack_down,
               node.rack_index != required_rack, Fit::kGood, id != partner,
-              GetRoleMismatch(node, request, partner != 0),
+              GetRoleMismatch(node, request, has_partner),
               model_.kind == PolicyKind::kAlwaysOn ? node.usage.size : 0, LocalityRank(),
               GetRackRank(node, request), id);
     if (best && rank > *best) return;
     const Fit fit = GetBestFit(id, query, id == partner);
     std::get<Fit>(rank) = GetRankedFit(fit);
     if (fit == Fit::kFull || (best && rank > *best)) return;
+    if (IsSaturated(id, query, fit)) {
+      std::get<int>(rank) = std::max(std::get<int>(rank), kSaturatedNode);
+      std::get<uint64_t>(rank) = node.usage.incoming_size;
+    }
     std::get<LocalityRank>(rank) = GetLocalityRank(id, query, fit);
     if (!best || rank < *best) best = rank;
   };
@@ -159,7 +233,7 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
     if (std::exchange(previous, disk.node) != disk.node) rank_node(disk.node);
   }
   const Rank other_bound(false, false, false, !required_rack, Fit::kGood, true,
-                         std::min(1, GetEmptyNodeMismatch(request, partner != 0)), 0,
+                         std::min(kSameRole, GetEmptyNodeMismatch(request, has_partner)), 0,
                          {false, true, 0, false, 0}, {}, 0);
   if (!best || *best >= other_bound) {
     for (NodeId id = 0; id < nodes_.size(); ++id) rank_node(id);
@@ -171,11 +245,13 @@ std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
 
 void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
   VolumeUsage& volume = volumes_[request.volume];
-  const DiskUsage added = MakeUsage(request, size, /*home_count=*/1);
+  DiskUsage added = MakeUsage(request, size, /*home_count=*/1);
+  if (request.is_repair) added.incoming_size = size;
   const auto [entry, is_new] = volume.disks.try_emplace(disk);
   entry->second.Add(added, 1);
   if (is_new) ++nodes_[disk.node].disks[disk.index].volume_count;
   CountDiskUsage(disk, added, 1);
+  if (request.is_internal) return;
   for (const DiskId other : request.other_homes) {
     for (const auto& nodes : {std::pair(other.node, disk.node), std::pair(disk.node, other.node)}) {
       volume.mirrored_sizes[nodes] += size;
@@ -215,8 +291,14 @@ void SpaceMap::CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign) {
   DiskSpace& space = node.disks[disk.index];
   space.usage.Add(usage, sign);
   RackSpace& rack = racks_[node.rack_index];
-  rack.free_size -= std::exchange(space.free_size, space.ComputeFreeSize());
-  rack.free_size += space.free_size;
+  CountFreeSize(rack, space, -1);
+  space.free_size = space.ComputeFreeSize();
+  CountFreeSize(rack, space, 1);
+}
+
+void SpaceMap::CountFreeSize(RackSpace& rack, const DiskSpace& disk, int sign) const {
+  rack.free_size += sign * disk.free_size;
+  if (disk.free_size > 0) rack.usable_size += sign * (disk.free_size / max_run_size_ * max_run_size_);
 }
 
 void SpaceMap::CountNodeInRack(const NodeSpace& node, int sign) {
@@ -224,7 +306,10 @@ void SpaceMap::CountNodeInRack(const NodeSpace& node, int sign) {
   if (node.usage.first_gear_size > node.usage.first_gear_archive_size) {
     first_gear_node_count_ += sign;
   }
-  if (node.usage.size == 0) rack.empty_node_size += sign * node.capacity;
+  if (node.usage.size == 0 && node.capacity > 0) {
+    rack.empty_node_size += sign * node.capacity;
+    rack.empty_node_count += sign;
+  }
   rack.first_gear_size += sign * (node.usage.first_gear_size - node.usage.first_gear_archive_size);
   rack.first_gear_archive_size += sign * node.usage.first_gear_archive_size;
 }
@@ -290,14 +375,14 @@ int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
                               bool has_partner) const {
   const DiskUsage& usage = node.usage;
   if (usage.size == 0) return GetEmptyNodeMismatch(request, has_partner);
-  if ((2 * usage.first_gear_size > usage.size) != request.is_first_gear) return 4;
+  if ((2 * usage.first_gear_size > usage.size) != request.is_first_gear) return kOtherGear;
   const bool is_archive_node = 2 * usage.archive_size > usage.size;
-  return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? 3 : 1;
+  return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? kOtherClass : kSameRole;
 }
 
 int SpaceMap::GetEmptyNodeMismatch(const HomeRequest& request, bool has_partner) const {
   const bool needs_partner = !request.other_homes.empty() && !has_partner;
-  return needs_partner || model_.kind == PolicyKind::kAlwaysOn ? 0 : 2;
+  return needs_partner || model_.kind == PolicyKind::kAlwaysOn ? kPreferredEmptyNode : kEmptyNode;
 }
 
 // Prefers a node with disks for volumes of this size, and then one that has the volume. Next come
@@ -348,25 +433,64 @@ std::pair<double, uint64_t> SpaceMap::GetRackRank(const NodeSpace& node,
           UINT64_MAX - rack.empty_node_size};
 }
 
-// Returns the node with free space that mirrors the most bytes of the first other home's node, or
-// 0.
-NodeId SpaceMap::FindPartner(const HomeRequest& request) const {
-  if (request.other_homes.empty()) return 0;
-  NodeId partner = 0;
-  uint64_t partner_size = 0;
-  const bool needs_other_rack = !model_.domains.SpansTwoDomains(request.other_homes, &DiskId::node);
-  for (const auto& [node, size] : nodes_[request.other_homes.front().node].mirrored_sizes) {
-    const bool has_space = std::ranges::any_of(
-        nodes_[node].disks, [](const DiskSpace& disk) { return disk.free_size > 0; });
-    if (size <= partner_size || !has_space ||
-        (needs_other_rack && !IsSeparate(node, request.other_homes)) ||
-        std::ranges::count(request.other_homes, node, &DiskId::node) > 0) {
+size_t SpaceMap::GetVolumePartnerCount(const HomeRequest& request) const {
+  const bool is_large = static_cast<double>(request.volume_size) >
+                        kMaxDiskShareOfPartner * model_.disk_costs.mean_capacity;
+  return is_large && !request.is_first_gear && !request.is_internal
+             ? std::min<size_t>(partner_count_, kMaxVolumePartnerCount)
+             : 1;
+}
+
+// True if the disk has its part of what its node may receive.
+bool SpaceMap::IsSaturated(const DiskSpace& disk, const Query& query) {
+  return disk.usage.incoming_size >= query.max_incoming_size / kRepairStripeWidth;
+}
+
+// True if a further copy to a disk with at least that `fit` would prolong the repair.
+bool SpaceMap::IsSaturated(NodeId node, const Query& query, Fit fit) const {
+  if (nodes_[node].usage.incoming_size == 0 || query.max_incoming_size == UINT64_MAX) return false;
+  if (nodes_[node].usage.incoming_size >= query.max_incoming_size) return true;
+  for (uint32_t index = 0; const DiskSpace& disk : nodes_[node].disks) {
+    if (GetFit({node, index++}, query) <= fit && !IsSaturated(disk, query)) return false;
+  }
+  return true;
+}
+
+// Selects among the nodes with free space that mirror the node of the first other home.
+PartnerChoice SpaceMap::FindPartner(const Query& query) const {
+  if (query.other_homes.empty()) return {};
+  const NodeId source = query.other_homes.front().node;
+  const bool needs_other_rack = !model_.domains.SpansTwoDomains(query.other_homes, &DiskId::node);
+  // A sole partner also gives its headroom, because the next one would be an empty server.
+  const Fit worst_fit = partner_count_ == 1 || query.is_internal ? Fit::kUsesHeadroom : Fit::kOvercrowded;
+  absl::InlinedVector<PartnerCandidate, 8> candidates;
+  size_t present_count = 0;
+  for (const auto& [node, size] : nodes_[source].mirrored_sizes) {
+    if (nodes_[node].capacity > 0) ++present_count;
+    if ((needs_other_rack && !IsSeparate(node, query.other_homes)) ||
+        std::ranges::count(query.other_homes, node, &DiskId::node) > 0 ||
+        GetBestFit(node, query, /*is_partner=*/false) > worst_fit ||
+        IsSaturated(node, query, worst_fit)) {
       continue;
     }
-    partner = node;
-    partner_size = size;
+    const auto found = query.usage.mirrored_sizes.find({source, node});
+    candidates.push_back({node, size, found == query.usage.mirrored_sizes.end() ? 0 : found->second});
   }
-  return partner;
+  if (partner_count_ == 1) {
+    if (candidates.empty()) return {};
+    return {std::ranges::max(candidates, {}, &PartnerCandidate::mirrored_size).node};
+  }
+  PartnerChoice choice = SelectPartner(
+      candidates,
+      {.missing_partner_count = partner_count_ - std::min(partner_count_, present_count),
+       .volume_partner_count = query.volume_partner_count,
+       .max_mirrored_size = nodes_[source].capacity / partner_count_,
+       .min_mirrored_size =
+           static_cast<uint64_t>(kMaxDiskShareOfPartner * model_.disk_costs.mean_capacity),
+       .may_split_volume = query.volume_partner_count > 1 || query.is_first_gear});
+  // A snapshot store stays with its volume, and first homes stay together.
+  if (query.is_internal || query.is_first_gear) choice.prefers_new_partner = false;
+  return choice;
 }
 
 // Of the best policy.stripe_width disks that fit, returns the one with the least of the volume.
@@ -380,12 +504,22 @@ DiskId SpaceMap::SelectDisk(NodeId node, const Query& query, Fit fit) const {
     if (query.is_striped || GetFit({node, index}, query) == fit) disks.push_back({node, index});
   }
   if (query.is_striped) {
+    // The partners of a volume share one stripe, so that an overload spins no more disks.
+    const size_t used_count =
+        std::ranges::count_if(disks, [&](DiskId id) { return query.usage.disks.contains(id); });
+    const bool is_stripe_complete = used_count * query.volume_partner_count >= disks.size();
+    // A repair reads that much from a disk in about half an hour, beside its client reads.
+    const auto widening_size = static_cast<uint64_t>(model_.disk_costs.mean_capacity / 4);
     // Prefers emptier disks, so that the last volumes of a node still find space on all of them.
     return std::ranges::min(disks, {}, [&](DiskId id) {
-      return std::tuple(GetFit(id, query), query.GetVolumeSize(id),
+      const bool widens_stripe = is_stripe_complete && !query.usage.disks.contains(id);
+      return std::tuple(GetFit(id, query), IsSaturated(get_space(id), query),
+                        widens_stripe ? widening_size : query.GetVolumeSize(id),
                         UINT64_MAX - get_space(id).free_size);
     });
   }
+  const auto is_saturated = [&](DiskId id) { return IsSaturated(get_space(id), query); };
+  if (!std::ranges::all_of(disks, is_saturated)) std::erase_if(disks, is_saturated);
   const auto has_other_class = [&](DiskId id) {
     const DiskSpace& disk = get_space(id);
     return disk.usage.first_gear_size > 0 && disk.is_for_small_volumes() != query.is_small &&
@@ -400,7 +534,9 @@ DiskId SpaceMap::SelectDisk(NodeId node, const Query& query, Fit fit) const {
                       disk.volume_count == 0, UINT64_MAX - disk.free_size, id.index);
   });
   disks.resize(std::min(disks.size(), query.stripe_width));
-  return std::ranges::min(disks, {}, [&](DiskId id) { return query.GetVolumeSize(id); });
+  return std::ranges::min(disks, {}, [&](DiskId id) {
+    return std::pair(query.is_repair ? get_space(id).usage.incoming_size : 0, query.GetVolumeSize(id));
+  });
 }
 
 void SpaceMap::DiskUsage::Add(const DiskUsage& other, int sign) {
@@ -410,6 +546,7 @@ void SpaceMap::DiskUsage::Add(const DiskUsage& other, int sign) {
   first_gear_archive_size += sign * other.first_gear_archive_size;
   small_volume_size += sign * other.small_volume_size;
   home_count += sign * other.home_count;
+  incoming_size += sign * other.incoming_size;
 }
 
 uint64_t SpaceMap::DiskSpace::ComputeFreeSize() const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "policy/cluster_model.h"
+#include "policy/placement/partner_selection.h"
 
 namespace spindown {
 
@@ -27,11 +28,13 @@ struct HomeRequest {
   std::span<const DiskId> other_homes;  // Of the same run.
   bool is_internal = false;             // No client reads the run, so it crowds no disk.
   bool may_use_reserved_homes = true;   // See GetReservedHomeCount.
+  // A node that would receive more than this by copies is used only if no other one is suitable.
+  uint64_t max_incoming_size = UINT64_MAX;
 };
 
 // The space of all disks. It fills servers one after another, each with one gear of either archives
-// or other volumes, and mirrors a server to one partner: then the fewest servers hold a full copy,
-// and one boot replaces a failed server. It takes the empty servers from each rack in turn.
+// or other volumes, so that the fewest servers hold a full copy. It mirrors a server to a few
+// partners, and a volume to at most two of them at a time. It takes the empty servers from each rack in turn.
 //
 // Every total is the sum of the VolumeUsages, so it does not depend on the order of the updates.
 class SpaceMap {
@@ -43,6 +46,7 @@ class SpaceMap {
     uint64_t first_gear_archive_size = 0;
     uint64_t small_volume_size = 0;
     uint64_t home_count = 0;
+    uint64_t incoming_size = 0;  // Of the homes whose copy is unfinished.
 
     // `sign` is 1 or -1.
     void Add(const DiskUsage& other, int sign);
@@ -71,6 +75,9 @@ class SpaceMap {
   // 0 for a disk that accepts no homes, or whose home list is full.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
   uint64_t GetUsedSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].usage.size; }
+  uint64_t SumIncomingSizes() const;
+  // The free space that runs of the largest size can use.
+  uint64_t SumUsableSizes() const;
 
   // The first homes of such a volume are striped, because one disk cannot absorb its bursts.
   bool IsSmallVolume(uint64_t size) const;
@@ -105,7 +112,9 @@ class SpaceMap {
   struct RackSpace {
     uint64_t capacity = 0;
     uint64_t free_size = 0;
+    uint64_t usable_size = 0;
     uint64_t empty_node_size = 0;  // The capacity of its nodes without homes.
+    size_t empty_node_count = 0;
     uint64_t first_gear_size = 0;  // Of volumes other than archives.
     uint64_t first_gear_archive_size = 0;
   };
@@ -121,6 +130,7 @@ class SpaceMap {
     const VolumeUsage& usage;
     bool is_small = false;
     size_t stripe_width = 1;
+    size_t volume_partner_count = 1;
 
     bool HasNode(NodeId node) const;
     uint64_t GetVolumeSize(DiskId disk) const;
@@ -130,9 +140,10 @@ class SpaceMap {
   using LocalityRank = std::tuple<bool, bool, size_t, bool, uint64_t>;
 
   DiskUsage MakeUsage(const HomeRequest& request, uint64_t size, uint64_t home_count) const;
-  // In these three, `sign` is 1 or -1.
+  // In these four, `sign` is 1 or -1.
   void CountVolume(const VolumeUsage& usage, int sign);
   void CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign);
+  void CountFreeSize(RackSpace& rack, const DiskSpace& disk, int sign) const;
   void CountNodeInRack(const NodeSpace& node, int sign);
   Fit GetFit(DiskId id, const Query& query) const;
   Fit GetBestFit(NodeId node, const Query& query, bool is_partner) const;
@@ -145,11 +156,20 @@ class SpaceMap {
   Fit GetRankedFit(Fit fit) const;
   bool IsSmall(const HomeRequest& request) const;
   size_t GetStripeWidth(const HomeRequest& request) const;
-  NodeId FindPartner(const HomeRequest& request) const;
+  size_t GetVolumePartnerCount(const HomeRequest& request) const;
+  static bool IsSaturated(const DiskSpace& disk, const Query& query);
+  bool IsSaturated(NodeId node, const Query& query, Fit fit) const;
+  PartnerChoice FindPartner(const Query& query) const;
+  std::optional<DiskId> FindNewPartnerDisk(const Query& query,
+                                           absl::FunctionRef<bool(NodeId)> is_eligible) const;
+  // `partner` is 0 if there is none.
+  std::optional<DiskId> FindBestDisk(const Query& query, NodeId partner,
+                                     absl::FunctionRef<bool(NodeId)> is_eligible) const;
   DiskId SelectDisk(NodeId node, const Query& query, Fit fit) const;
 
   const ClusterModel& model_;
   uint64_t max_run_size_ = 0;
+  size_t partner_count_ = 1;
   size_t first_gear_node_count_ =
       0;                          // Of the nodes with first homes of volumes other than archives.
   std::vector<NodeSpace> nodes_;  // Indexed by node ID.
