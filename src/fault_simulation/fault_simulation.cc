@@ -18,6 +18,7 @@
 #include "fault_simulation/power_command_checker.h"
 #include "fault_simulation/power_off_checker.h"
 #include "fault_simulation/rack_checker.h"
+#include "fault_simulation/repair_simulation.h"
 #include "fault_simulation/revert_workload.h"
 #include "fault_simulation/snapshot_workload.h"
 #include "fault_simulation/status_checker.h"
@@ -32,6 +33,7 @@ constexpr double kAvailabilityCheckProbability = 0.5;  // Without them.
 constexpr int kDurabilityCheckCount = 20;              // In the fault phase.
 constexpr int kPowerCommandCount = 3;
 constexpr double kOverloadProbability = 0.02;
+constexpr double kFailedTargetProbability = 0.03;
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
 
@@ -241,6 +243,13 @@ SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
     sink->clock = &overload.world().clock();
     result.violation = overload.Run();
     result.hit_probes.emplace_back("fault.overload");
+  }
+  if (Random random(~seed + 1);
+      result.violation.empty() && random.DrawBernoulli(kFailedTargetProbability)) {
+    RepairSimulation repair(random());
+    sink->clock = &repair.world().clock();
+    result.violation = repair.Run();
+    result.hit_probes.emplace_back("fault.repair_target_failed");
   }
   return result;
 }
