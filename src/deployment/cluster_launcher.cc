@@ -54,6 +54,13 @@ Result<> CheckNode(const ClusterProcess& process, const ApiJson& status) {
   return MakeError(ErrorCode::kUnavailable, "{} is {}", process.name, state);
 }
 
+bool HasOnlyFailedDisks(const ApiJson& status) {
+  const auto is_failed = [](const ApiJson& disk) { return disk.at("state") == "failed"; };
+  return std::ranges::all_of(status.at("nodes"), [&](const ApiJson& node) {
+    return std::ranges::all_of(node.at("disks"), is_failed);
+  });
+}
+
 }  // namespace
 
 ClusterLauncher::ClusterLauncher(const ClusterDirectory& directory)
@@ -205,6 +212,10 @@ Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
       if (checked) continue;
       if (!HasError(checked, ErrorCode::kNotFound) || GetTime() < spawn_deadline) return checked;
       outcome = MakeError(ErrorCode::kTimeout, "{}", checked.error().message);
+    }
+    if (outcome && !nodes.empty() && HasOnlyFailedDisks(status)) {
+      outcome = MakeError(ErrorCode::kCorrupt, "every disk has failed; {} has the cause",
+                          GetNodeProcess(directory_, nodes.front()).specification.log_path.string());
     }
     return {};
   }));

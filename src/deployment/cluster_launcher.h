@@ -28,6 +28,7 @@ class ClusterLauncher {
   // lists every gateway.
   Result<> StartServices();
   // Both require StartServices, and fail with kTimeout if only a node or a volume is at fault.
+  // WaitForNodes fails with kCorrupt if every disk of the cluster has failed.
   Result<> WaitForNodes(const std::vector<NodeId>& nodes);
   // Does not wait for a volume with lost log records, and fails with kCorrupt if there is one.
   Result<> WaitForVolumes();

@@ -158,3 +158,12 @@ def test_logs_of_running_processes_are_rotated(start_cluster):
         assert rotated.st_mode == path.stat().st_mode
     cluster.stop()
     assert "shutting down" in cluster.read_logs()["n01"][:MIB]
+
+
+def test_up_fails_if_every_disk_has_failed(start_cluster):
+    cluster = start_cluster(nodes=2, disks_per_node=1)
+    cluster.stop()
+    for path in cluster.directory.glob("nodes/*/disk*.homes"):
+        path.unlink()
+        path.mkdir()
+    assert "every disk has failed" in cluster.run("cluster", "up", exit_code=1).stderr
