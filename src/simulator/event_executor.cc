@@ -57,6 +57,25 @@ void EventExecutor::RestorePower() {
   tasks_.Spawn(SendToLeader([](Leader& leader) { return leader.RestorePower(); }));
 }
 
+void EventExecutor::MarkAffectedVolumes(StorageUnit unit) {
+  const auto has_home = [&](const RunPlacement& run) {
+    return std::ranges::any_of(run.disks, [&](DiskId disk) { return unit.Contains(disk); });
+  };
+  for (const VolumeRecord& volume : ReadRecords<VolumeRecord>(cluster_.metadata())) {
+    if (std::ranges::any_of(volume.runs, has_home)) driver_.MarkAffected(volume.id);
+  }
+}
+
+void EventExecutor::KillNode(uint64_t index) {
+  MarkAffectedVolumes({GetServer(index).id()});
+  GetServer(index).KillProcess();
+}
+
+void EventExecutor::CutNodePower(uint64_t index) {
+  MarkAffectedVolumes({GetServer(index).id()});
+  GetServer(index).power().Reset(ResetType::kForceOff);
+}
+
 void EventExecutor::RestartNode(uint64_t index) {
   SimulatedServer& server = GetServer(index);
   if (destroyed_nodes_.contains(server.id())) return;
@@ -72,6 +91,7 @@ void EventExecutor::FailDisk(uint64_t index) {
   const DiskId disk = GetDisk(index);
   cluster_.GetServer(disk.node).SetDiskFault(disk.index, {.is_failed = true});
   repair_timer_.ExcludeUnit({disk.node, disk.index});
+  MarkAffectedVolumes({disk.node, disk.index});
   failed_disks_.insert(disk);
 }
 
@@ -90,17 +110,27 @@ void EventExecutor::DestroyAndRemoveNode(uint64_t index) {
   DeclareDestroyed(GetServer(index).id());
 }
 
-void EventExecutor::DestroyAndRemoveRack(uint64_t index) {
+std::vector<NodeId> EventExecutor::ListRackNodes(uint64_t index) {
   std::vector<std::string> racks;
   for (const SimulatedServer& server : cluster_.servers()) {
     if (std::ranges::count(racks, server.rack()) == 0) racks.push_back(server.rack());
   }
   const std::string& rack = racks[index % racks.size()];
   // A server without a label is a rack by itself.
-  if (rack.empty()) return DestroyAndRemoveNode(index);
+  if (rack.empty()) return {GetServer(index).id()};
+  std::vector<NodeId> nodes;
   for (const SimulatedServer& server : cluster_.servers()) {
-    if (server.rack() == rack) DestroyAndRemoveNode(server.id() - 1);
+    if (server.rack() == rack) nodes.push_back(server.id());
   }
+  return nodes;
+}
+
+void EventExecutor::DestroyAndRemoveRack(uint64_t index) {
+  for (const NodeId node : ListRackNodes(index)) DestroyAndRemoveNode(node - 1);
+}
+
+void EventExecutor::LoseRack(uint64_t index) {
+  for (const NodeId node : ListRackNodes(index)) DestroyServer(node);
 }
 
 void EventExecutor::AddRack(uint64_t server_count) {
@@ -260,6 +290,7 @@ double EventExecutor::SumWatts() {
 void EventExecutor::DestroyServer(NodeId node) {
   if (node == 0) return;
   destroyed_nodes_.insert(node);
+  MarkAffectedVolumes({node});
   repair_timer_.ExcludeUnit({node});
   cluster_.GetServer(node).power().SetMainsPower(false);
   cluster_.GetServer(node).storage().EraseAllFiles();

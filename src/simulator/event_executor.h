@@ -24,8 +24,8 @@ class EventExecutor {
   Task<> WaitForSheds() { return sheds_in_progress_.Join(); }
   void RestorePower();
 
-  void KillNode(uint64_t index) { GetServer(index).KillProcess(); }
-  void CutNodePower(uint64_t index) { GetServer(index).power().Reset(ResetType::kForceOff); }
+  void KillNode(uint64_t index);
+  void CutNodePower(uint64_t index);
   // During a shed, a server that is off waits for room in the cap, as with `node restart`.
   void RestartNode(uint64_t index);
   void FailDisk(uint64_t index);
@@ -35,6 +35,8 @@ class EventExecutor {
   // Both include `node remove --destroyed`. Racks count in the order of their first servers.
   void DestroyAndRemoveNode(uint64_t index);
   void DestroyAndRemoveRack(uint64_t index);
+  // The same without that command.
+  void LoseRack(uint64_t index);
   void AddRack(uint64_t server_count);
   void DrainNode(uint64_t index);
   // Starts `repair_seconds` again.
@@ -88,11 +90,14 @@ class EventExecutor {
   };
 
   RackLogs FindRackWithMostLogs();
+  std::vector<NodeId> ListRackNodes(uint64_t index);
   SimulatedServer& GetServer(uint64_t index);
   Duration GetElapsedTime() const { return clock_.GetTime() - start_time_; }
   uint32_t CountPoweredServers();
   double SumWatts();
   DiskId GetDisk(uint64_t index);
+  // Tells the driver which volumes have a home on `unit`.
+  void MarkAffectedVolumes(StorageUnit unit);
   void DestroyServer(NodeId node);
   void DeclareDestroyed(NodeId node);
   // Repeats `operation(leader)` until one leader completes it.

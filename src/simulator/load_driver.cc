@@ -127,6 +127,11 @@ Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {
   recorder_.RecordRequest(request, completion_time, has_succeeded);
   recent_statistics_.RecordRequest(request.is_write, completion_time - request.time, has_succeeded,
                                    cluster_.config().policy.target_latency);
+  if (Duration& maximum = recent_statistics_.max_unaffected_latency;
+      completion_time - request.time > maximum &&
+      !affected_volumes_.contains(volume_ids_[request.volume_index])) {
+    maximum = completion_time - request.time;
+  }
 }
 
 void LoadDriver::ReportStaleRead(const WorkloadRequest& request) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/semaphore.h"
@@ -47,6 +48,9 @@ class LoadDriver final : public MonitoredLoad {
   Task<Result<>> WriteRange(uint32_t volume_index, ByteRange range);
   Task<ReadOutcome> ReadRange(uint32_t volume_index, ByteRange range);
 
+  // Excludes the volume from RequestStatistics::max_unaffected_latency.
+  void MarkAffected(VolumeId volume) { affected_volumes_.insert(volume); }
+
   uint64_t issued_count() const override { return issued_count_; }
   uint64_t outstanding_count() const { return outstanding_count_; }
   uint64_t stale_read_count() const { return stale_read_count_; }
@@ -76,6 +80,7 @@ class LoadDriver final : public MonitoredLoad {
   uint64_t outstanding_count_ = 0;
   uint64_t stale_read_count_ = 0;
   std::map<uint32_t, uint64_t> failed_read_counts_;
+  std::set<VolumeId> affected_volumes_;
   RequestStatistics recent_statistics_;
   TaskScope requests_;
 };

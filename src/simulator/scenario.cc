@@ -214,6 +214,9 @@ void AddWorkloadEvents(Scenario& scenario, std::span<const WorkloadEvent> events
       case kDestroyRack:
         add_fault(&EventExecutor::DestroyAndRemoveRack);
         break;
+      case kLoseRack:
+        add_fault(&EventExecutor::LoseRack);
+        break;
       case kAddRack:
         add_operation(&EventExecutor::AddRack);
         break;

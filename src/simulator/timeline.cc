@@ -6,6 +6,8 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "controller/volumes/volume_status.h"
+#include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
@@ -26,6 +28,21 @@ void AddPlanValues(const PowerPlan& plan, nlohmann::ordered_json& values) {
   values["reduced_volumes"] = count_volumes(VolumePowerState::kReduced);
   values["sleeping_volumes"] = count_volumes(VolumePowerState::kSleeping);
   values["reserve_servers"] = plan.shed_reserve.size();
+}
+
+// The size of the runs that lack a copy, as far as the leader knows.
+uint64_t SumDegradedSizes(const Leader& leader) {
+  const auto is_copy = [&](const HomeRecord& home) { return IsIntact(leader.cluster(), home); };
+  uint64_t size = 0;
+  for (const auto& [id, volume] : leader.observation().volumes) {
+    const VolumeRecord& record = volume.record;
+    for (size_t index = 0; index < std::min(record.runs.size(), volume.state.runs.size()); ++index) {
+      if (CountCopies(volume.state.runs[index].homes, is_copy) < record.replica_count) {
+        size += record.runs[index].range.length;
+      }
+    }
+  }
+  return size;
 }
 
 }  // namespace
@@ -87,6 +104,7 @@ TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests, Joules
   }
   row.values["spin_up_count"] = spin_up_count;
   row.values.update(ConvertToJson(requests));
+  row.values["unaffected_max_ms"] = RoundForOutput(1000 * ToSeconds(requests.max_unaffected_latency));
   AddReportedValues(row.values);
   const Leader* const leader = cluster_.FindLeader();
   row.has_reports =
@@ -125,6 +143,7 @@ void TimelineSampler::AddReportedValues(nlohmann::ordered_json& values) {
   values["mean_log_fill"] = RoundForOutput(logs.mean_fill_fraction);
   values["max_log_fill"] = RoundForOutput(logs.max_fill_fraction);
   values["live_log_bytes"] = logs.live_bytes;
+  values["degraded_bytes"] = leader ? SumDegradedSizes(*leader) : 0;
   AddPlanValues(leader ? leader->plan() : empty_plan, values);
 }
 

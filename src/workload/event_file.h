@@ -23,13 +23,14 @@ enum class WorkloadEventKind : uint8_t {
   kDestroyRack,
   kAddRack,
   kDrainNode,
+  kLoseRack,
 };
 
 constexpr auto GetEnumNames(WorkloadEventKind /*tag*/) {
   return std::to_array<std::string_view>({"power_cap_percent", "power_cap_clear", "kill_node",
                                           "power_cut", "restart_node", "fail_disk", "slow_disk",
                                           "slow_node", "destroy_node", "destroy_rack", "add_rack",
-                                          "drain_node"});
+                                          "drain_node", "lose_rack"});
 }
 
 struct WorkloadEvent {

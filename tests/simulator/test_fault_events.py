@@ -55,6 +55,10 @@ def test_repair_time_is_that_of_the_copy(simulate, event):
     assert report["single_copy_write_count"] == report["single_rack_write_count"] == 0
 
 
+def test_lost_rack_is_not_repaired_within_its_delay(simulate):
+    assert simulate("lose_rack,0")["repair_seconds"] is None
+
+
 def test_added_rack_is_metered_and_takes_a_repair(simulate):
     assert simulate("add_rack,6")["disk_kwh"] > 1.5 * simulate()["disk_kwh"]
     drains = [f"drain_node,{index}" for index in (0, 1, 4, 5)]

@@ -29,6 +29,8 @@ struct RequestStatistics {
   uint64_t reads_over_1s_count = 0;
   uint64_t failed_read_count = 0;
   uint64_t refused_write_count = 0;
+  // Of the volumes without a home on a part that has had a fault. Only the timeline has it.
+  Duration max_unaffected_latency{};
 
   // Returns true for a slow read.
   bool RecordRequest(bool is_write, Duration latency, bool has_succeeded, Duration target_latency,
