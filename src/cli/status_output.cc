@@ -93,10 +93,10 @@ std::string FormatCapacity(const ApiJson& capacity) {
 std::string FormatHeadroom(const ApiJson& capacity) {
   const ApiJson& nodes = capacity.at("unrepairable_nodes");
   const ApiJson& racks = capacity.at("unrepairable_racks");
-  return fmt::format(
-      "a new volume of {}; {}{}", FormatSizeValue(capacity.at("max_volume_bytes")),
-      nodes.empty() ? "the repair of any one server" : "not the repair of " + FormatShortList(nodes),
-      racks.empty() ? "" : "; not the repair of rack " + FormatShortList(racks));
+  return fmt::format("a new volume of {}; {}{}", FormatSizeValue(capacity.at("max_volume_bytes")),
+                     nodes.empty() ? "the repair of any one server"
+                                   : "not the repair of " + FormatShortList(nodes),
+                     racks.empty() ? "" : "; not the repair of rack " + FormatShortList(racks));
 }
 
 std::string FormatEtcdHealth(const ApiJson& members) {

@@ -214,8 +214,9 @@ Result<> ClusterLauncher::WaitForNodes(const std::vector<NodeId>& nodes) {
       outcome = MakeError(ErrorCode::kTimeout, "{}", checked.error().message);
     }
     if (outcome && !nodes.empty() && HasOnlyFailedDisks(status)) {
-      outcome = MakeError(ErrorCode::kCorrupt, "every disk has failed; {} has the cause",
-                          GetNodeProcess(directory_, nodes.front()).specification.log_path.string());
+      outcome =
+          MakeError(ErrorCode::kCorrupt, "every disk has failed; {} has the cause",
+                    GetNodeProcess(directory_, nodes.front()).specification.log_path.string());
     }
     return {};
   }));

@@ -120,7 +120,8 @@ Task<> RepairSimulation::FailHomeAndTarget() {
   while (true) {
     co_await world_.clock().SleepFor(kPollInterval);
     const VolumeState state = ReadState();
-    const auto target = std::ranges::find_if(state.runs.front().homes, &HomeRecord::is_repair_target);
+    const auto target =
+        std::ranges::find_if(state.runs.front().homes, &HomeRecord::is_repair_target);
     if (target == state.runs.front().homes.end()) continue;
     // The copy takes 16 s, after the boots and the spin-ups.
     co_await world_.clock().SleepFor(DrawDuration(random_, 100ms, 80s));

@@ -16,6 +16,9 @@ class PolicyFixture : public testing::Test {
   static constexpr Duration kStep = 5s;
   static constexpr uint64_t kHomeCapacity = 796 * kGiB;
 
+  // Tests place volumes by filling servers.
+  PolicyFixture() { config_.policy.reserves_repair_space = false; }
+
   void StartCluster(uint32_t node_count, uint32_t disk_count) {
     policy_ = MakePowerPolicy(config_);
     for (NodeId id = 1; id <= node_count; ++id) {

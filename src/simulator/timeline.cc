@@ -36,7 +36,8 @@ uint64_t SumDegradedSizes(const Leader& leader) {
   uint64_t size = 0;
   for (const auto& [id, volume] : leader.observation().volumes) {
     const VolumeRecord& record = volume.record;
-    for (size_t index = 0; index < std::min(record.runs.size(), volume.state.runs.size()); ++index) {
+    for (size_t index = 0; index < std::min(record.runs.size(), volume.state.runs.size());
+         ++index) {
       if (CountCopies(volume.state.runs[index].homes, is_copy) < record.replica_count) {
         size += record.runs[index].range.length;
       }
@@ -104,7 +105,8 @@ TimelineRow TimelineSampler::SampleRow(const RequestStatistics& requests, Joules
   }
   row.values["spin_up_count"] = spin_up_count;
   row.values.update(ConvertToJson(requests));
-  row.values["unaffected_max_ms"] = RoundForOutput(1000 * ToSeconds(requests.max_unaffected_latency));
+  row.values["unaffected_max_ms"] =
+      RoundForOutput(1000 * ToSeconds(requests.max_unaffected_latency));
   AddReportedValues(row.values);
   const Leader* const leader = cluster_.FindLeader();
   row.has_reports =

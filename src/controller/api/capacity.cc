@@ -44,7 +44,8 @@ struct FreeSpace {
   uint64_t total_size = 0;
 };
 
-uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size, uint64_t reserved_size) {
+uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size,
+                              uint64_t reserved_size) {
   constexpr uint64_t kRunsPerDisk = 32;
   uint64_t run_size = extent_size;
   for (const auto& [id, node] : cluster.nodes()) {

@@ -105,8 +105,8 @@ ApiJson DescribeScrub(const ScrubStatus& scrub) {
 // Without the array of volumes.
 ApiJson DescribeStatus(const Leader& leader, const ApiCall& call, const VolumeSummary& summary) {
   const ClusterCapacity capacity = SumCapacity(leader.cluster());
-  const SpaceHeadroom headroom = ComputeSpaceHeadroom(
-      leader.cluster(), summary.repair_demands, leader.environment().config());
+  const SpaceHeadroom headroom =
+      ComputeSpaceHeadroom(leader.cluster(), summary.repair_demands, leader.environment().config());
   ApiJson unrepairable_nodes = ApiJson::array();
   for (const NodeId id : headroom.unrepairable_nodes) {
     unrepairable_nodes.push_back(FormatNodeName(id));
@@ -134,8 +134,8 @@ ApiJson DescribeStatus(const Leader& leader, const ApiCall& call, const VolumeSu
                       {"placed_bytes", capacity.placed_bytes},
                       {"max_volume_bytes", headroom.max_volume_bytes},
                       {"unrepairable_nodes", std::move(unrepairable_nodes)},
-{"unrepairable_racks", headroom.unrepairable_racks},
-{"repair_reserve_bytes", headroom.repair_reserve_bytes},
+                      {"unrepairable_racks", headroom.unrepairable_racks},
+                      {"repair_reserve_bytes", headroom.repair_reserve_bytes},
                       {"unlisted_bytes", capacity.unlisted_bytes},
                       {"unlisted_volume_count", leader.unlisted().ListVolumes().size()}}},
                     {"policy", leader.planner().policy_name()},

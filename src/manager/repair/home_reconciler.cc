@@ -14,7 +14,8 @@
 namespace spindown::manager {
 namespace {
 
-// A large volume can be most of a lost server, whose repair needs eight disks on each of four links.
+// A large volume can be most of a lost server, whose repair needs eight disks on each of four
+// links.
 constexpr size_t kMaxCopiesPerVolume = 32;
 constexpr Duration kMinRetryDelay = 2s;
 constexpr Duration kMaxRetryDelay = 1min;

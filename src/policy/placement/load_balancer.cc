@@ -19,7 +19,8 @@ constexpr size_t kMaxUrgentMoveCount = 8;
 // prefers the core, and there a disk that spins all night anyway. Next comes the same server, which
 // keeps it mirrored to one partner, and then a disk that already holds the volume.
 DiskLoad* FindSpreadingTarget(const ClusterModel& model, const DiskTiers& tiers,
-                              const DiskLoad& source, const RunLoad& run, ClusterLoad& cluster, absl::FunctionRef<bool(const DiskLoad&)> is_eligible) {
+                              const DiskLoad& source, const RunLoad& run, ClusterLoad& cluster,
+                              absl::FunctionRef<bool(const DiskLoad&)> is_eligible) {
   DiskLoad* target = nullptr;
   std::tuple<bool, double, bool, bool, bool, bool, bool, double> best_rank;
   for (DiskLoad& disk : cluster | std::views::join) {
@@ -100,7 +101,8 @@ bool PlanSpreadingMoves(const ClusterModel& model, const SpaceMap& space, const 
     }
     if (!source.can_start_move || source.load <= kOverloadFraction) continue;
     const RunLoad busiest = std::ranges::max(source.runs, {}, &RunLoad::load);
-    DiskLoad* const target = FindSpreadingTarget(model, tiers, source, busiest, cluster, [](const DiskLoad&) { return true; });
+    DiskLoad* const target = FindSpreadingTarget(model, tiers, source, busiest, cluster,
+                                                 [](const DiskLoad&) { return true; });
     if (target == nullptr ||
         !KeepsSeparation(model, busiest.other_homes(), source.id, target->id)) {
       continue;

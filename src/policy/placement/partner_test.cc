@@ -11,6 +11,8 @@ class PartnerTest : public PolicyFixture {
   static constexpr uint32_t kDiskCount = 12;
   static constexpr uint64_t kNodeCapacity = kDiskCount * kHomeCapacity;
 
+  PartnerTest() { config_.policy.reserves_repair_space = true; }
+
   void StartRacks(uint32_t rack_count, uint32_t rack_size) {
     StartCluster(rack_count * rack_size, kDiskCount);
     for (auto& [id, node] : cluster_.nodes) node.record.rack = std::to_string((id - 1) / rack_size);
@@ -24,11 +26,10 @@ class PartnerTest : public PolicyFixture {
       double exponent = -6;
       for (int count = 0; count < 12; ++count) exponent += random.DrawFraction();
       const auto size = static_cast<uint64_t>(std::exp(exponent) * median_size);
-      VolumeRecord record = {
-          .id = static_cast<VolumeId>(cluster_.volumes.size() + 1),
-          .size = std::min(AlignUp(size, kGiB), AlignDown(free_size, kGiB)),
-          .volume_class =
-              random.DrawBernoulli(0.2) ? VolumeClass::kArchive : VolumeClass::kStandard};
+      VolumeRecord record = {.id = static_cast<VolumeId>(cluster_.volumes.size() + 1),
+                             .size = std::min(AlignUp(size, kGiB), AlignDown(free_size, kGiB)),
+                             .volume_class = random.DrawBernoulli(0.2) ? VolumeClass::kArchive
+                                                                       : VolumeClass::kStandard};
       record.runs = place_runs(record).value();
       free_size -= record.size;
       cluster_.volumes[record.id].record = record;
@@ -36,7 +37,8 @@ class PartnerTest : public PolicyFixture {
   }
 
   void VisitRuns(absl::FunctionRef<void(const RunPlacement&)> visit) const {
-    for (const auto& [id, volume] : cluster_.volumes) std::ranges::for_each(volume.record.runs, visit);
+    for (const auto& [id, volume] : cluster_.volumes)
+      std::ranges::for_each(volume.record.runs, visit);
   }
 
   // Returns the bytes that the repair of `lost_disks` copies to each disk.

@@ -55,12 +55,13 @@ class SpaceMapPlacer final : public Placer {
     const uint64_t max_size =
         (usable_size - std::min(usable_size, repair_reserve_)) / volume.replica_count;
     if (repair_reserve_ == 0 || size <= max_size) return {};
-    return MakeError(ErrorCode::kNoSpace,
-                     "size={} needs {} more, but only {} fit with {} replicas beside the {} that are "
-                     "reserved for the repair of a server; add servers, or set "
-                     "policy.reserve_repair_space=false",
-                     FormatSize(volume.size), FormatSize(size), FormatSize(max_size),
-                     volume.replica_count, FormatSize(repair_reserve_));
+    return MakeError(
+        ErrorCode::kNoSpace,
+        "size={} needs {} more, but only {} fit with {} replicas beside the {} that are "
+        "reserved for the repair of a server; add servers, or set "
+        "policy.reserve_repair_space=false",
+        FormatSize(volume.size), FormatSize(size), FormatSize(max_size), volume.replica_count,
+        FormatSize(repair_reserve_));
   }
 
   ClusterModel model_;  // Without volumes.

@@ -165,7 +165,7 @@ class ReplacementPlanner {
                                  .volume_size = volume.size,
                                  .min_size = volume.runs[run.index].range.length,
                                  .other_homes = other_homes,
- .max_incoming_size = is_repair ? max_incoming_size_ : UINT64_MAX};
+                                 .max_incoming_size = is_repair ? max_incoming_size_ : UINT64_MAX};
     const auto is_eligible = [&](NodeId node) {
       return is_repair || !MayMergeRacks(source->node, node, other_homes);
     };

@@ -40,7 +40,8 @@ std::optional<Imbalance> FindImbalance(const ClusterModel& model, const SpaceMap
     for (DomainSpace* const sum : {&domains[model.domains.GetDomain(node.id)], &total}) {
       sum->free_size += node_space.free_size;
       sum->used_size += node_space.used_size;
-      sum->max_node_size = std::max(sum->max_node_size, node_space.free_size + node_space.used_size);
+      sum->max_node_size =
+          std::max(sum->max_node_size, node_space.free_size + node_space.used_size);
     }
   }
   if (domains.empty()) return std::nullopt;

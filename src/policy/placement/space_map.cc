@@ -96,7 +96,8 @@ void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout)
     const auto size = static_cast<uint64_t>(
         std::llround(group.share * static_cast<double>(record.GetPlacedSize())));
     for (const DiskId disk : group.copy_targets) {
-      if (!absl::c_linear_search(group.readable_disks, disk)) usage.disks[disk].incoming_size += size;
+      if (!absl::c_linear_search(group.readable_disks, disk))
+        usage.disks[disk].incoming_size += size;
     }
     for (const DiskId disk : group.readable_disks) {
       for (const DiskId other : group.readable_disks) {
@@ -185,8 +186,8 @@ std::optional<DiskId> SpaceMap::FindNewPartnerDisk(
   const auto& partners = nodes_[query.other_homes.front().node].mirrored_sizes;
   return FindBestDisk(query, /*partner=*/0, [&](NodeId id) {
     const NodeSpace& node = nodes_[id];
-    const bool has_role = node.usage.size == 0 ? may_use_empty_node
-                                               : GetRoleMismatch(node, query, true) == kSameRole;
+    const bool has_role =
+        node.usage.size == 0 ? may_use_empty_node : GetRoleMismatch(node, query, true) == kSameRole;
     return has_role && !partners.contains(id) && is_eligible(id) &&
            IsSeparate(id, query.other_homes) && !model_.nodes[id].is_in_maintenance &&
            !model_.nodes[id].is_rack_down &&
@@ -298,7 +299,8 @@ void SpaceMap::CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign) {
 
 void SpaceMap::CountFreeSize(RackSpace& rack, const DiskSpace& disk, int sign) const {
   rack.free_size += sign * disk.free_size;
-  if (disk.free_size > 0) rack.usable_size += sign * (disk.free_size / max_run_size_ * max_run_size_);
+  if (disk.free_size > 0)
+    rack.usable_size += sign * (disk.free_size / max_run_size_ * max_run_size_);
 }
 
 void SpaceMap::CountNodeInRack(const NodeSpace& node, int sign) {
@@ -377,7 +379,9 @@ int SpaceMap::GetRoleMismatch(const NodeSpace& node, const HomeRequest& request,
   if (usage.size == 0) return GetEmptyNodeMismatch(request, has_partner);
   if ((2 * usage.first_gear_size > usage.size) != request.is_first_gear) return kOtherGear;
   const bool is_archive_node = 2 * usage.archive_size > usage.size;
-  return model_.config.policy.separates_archives && is_archive_node != request.is_archive ? kOtherClass : kSameRole;
+  return model_.config.policy.separates_archives && is_archive_node != request.is_archive
+             ? kOtherClass
+             : kSameRole;
 }
 
 int SpaceMap::GetEmptyNodeMismatch(const HomeRequest& request, bool has_partner) const {
@@ -462,7 +466,8 @@ PartnerChoice SpaceMap::FindPartner(const Query& query) const {
   const NodeId source = query.other_homes.front().node;
   const bool needs_other_rack = !model_.domains.SpansTwoDomains(query.other_homes, &DiskId::node);
   // A sole partner also gives its headroom, because the next one would be an empty server.
-  const Fit worst_fit = partner_count_ == 1 || query.is_internal ? Fit::kUsesHeadroom : Fit::kOvercrowded;
+  const Fit worst_fit =
+      partner_count_ == 1 || query.is_internal ? Fit::kUsesHeadroom : Fit::kOvercrowded;
   absl::InlinedVector<PartnerCandidate, 8> candidates;
   size_t present_count = 0;
   for (const auto& [node, size] : nodes_[source].mirrored_sizes) {
@@ -474,7 +479,8 @@ PartnerChoice SpaceMap::FindPartner(const Query& query) const {
       continue;
     }
     const auto found = query.usage.mirrored_sizes.find({source, node});
-    candidates.push_back({node, size, found == query.usage.mirrored_sizes.end() ? 0 : found->second});
+    candidates.push_back(
+        {node, size, found == query.usage.mirrored_sizes.end() ? 0 : found->second});
   }
   if (partner_count_ == 1) {
     if (candidates.empty()) return {};
@@ -535,7 +541,8 @@ DiskId SpaceMap::SelectDisk(NodeId node, const Query& query, Fit fit) const {
   });
   disks.resize(std::min(disks.size(), query.stripe_width));
   return std::ranges::min(disks, {}, [&](DiskId id) {
-    return std::pair(query.is_repair ? get_space(id).usage.incoming_size : 0, query.GetVolumeSize(id));
+    return std::pair(query.is_repair ? get_space(id).usage.incoming_size : 0,
+                     query.GetVolumeSize(id));
   });
 }
 

@@ -34,7 +34,8 @@ struct HomeRequest {
 
 // The space of all disks. It fills servers one after another, each with one gear of either archives
 // or other volumes, so that the fewest servers hold a full copy. It mirrors a server to a few
-// partners, and a volume to at most two of them at a time. It takes the empty servers from each rack in turn.
+// partners, and a volume to at most two of them at a time. It takes the empty servers from each
+// rack in turn.
 //
 // Every total is the sum of the VolumeUsages, so it does not depend on the order of the updates.
 class SpaceMap {
