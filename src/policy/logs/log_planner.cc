@@ -201,6 +201,19 @@ void LeaveSleepingHomeNodes(const ClusterModel& model, std::vector<DiskId>& memb
   }
 }
 
+// If only one member of the first pair of `previous` has left, the second pair becomes the first.
+// Otherwise both pairs would change, and each volume would replace its working stream too.
+void KeepIntactPair(const ClusterModel& model, std::span<const DiskId> previous,
+                    std::vector<DiskId>& members) {
+  const auto is_spinning = [&](DiskId id) { return IsSpinning(model.GetDisk(id).report.state); };
+  if (previous.size() == kGroupSize && members.size() == kGroupSize - 1 &&
+      std::ranges::equal(previous.last(2), std::span(members).last(2)) &&
+      std::ranges::all_of(previous.last(2), is_spinning) &&
+      model.CanFormLogPair(previous[2].node, previous[3].node)) {
+    std::ranges::rotate(members, members.begin() + 1);
+  }
+}
+
 void FillGroup(const ClusterModel& model, std::vector<DiskId>& members, Selection& selection) {
   while (members.size() < kGroupSize) {
     const std::optional<DiskId> best = FindBestDisk(model, members, selection);
@@ -441,11 +454,13 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
   RecordFailures(model);
   Selection selection;
   for (LogGroup& group : groups_) {
-    for (const DiskId id : std::exchange(group.disks, {})) {
+    const std::vector<DiskId> previous_disks = std::exchange(group.disks, {});
+    for (const DiskId id : previous_disks) {
       if (!IsEligible(model, id) || !CanJoin(model, id.node, group.disks)) continue;
       group.disks.push_back(id);
       selection.is_member[id] = true;
     }
+    KeepIntactPair(model, previous_disks, group.disks);
   }
   UpdateMinCosts(model, selection);
   double margin = kParameters.logs.replacement_margin;
