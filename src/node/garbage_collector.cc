@@ -11,6 +11,10 @@ namespace spindown {
 namespace {
 
 constexpr Duration kMinRoundSpacing = 200ms;
+// The pause after a full round is also this multiple of its duration, so that a scan of thousands
+// of volumes yields to the recoveries when the metadata store is busy.
+constexpr int kPauseFactor = 8;
+constexpr Duration kMaxRoundSpacing = 5s;
 constexpr Duration kRetryDelay = 2s;
 // A failed round is repeated as a whole.
 constexpr size_t kMaxRoundVolumeCount = 256;
@@ -52,12 +56,16 @@ Task<> GarbageCollector::CollectGarbage(CollectedStorage storage, Duration inter
     while (!pending_volumes_.empty() && volumes.size() < kMaxRoundVolumeCount) {
       volumes.insert(pending_volumes_.extract(pending_volumes_.begin()));
     }
+    const TimePoint start_time = runtime_.clock.GetTime();
     if (!co_await RunRound(storage, volumes)) {
       pending_volumes_.merge(volumes);
       co_await runtime_.clock.SleepFor(kRetryDelay);
       continue;
     }
-    co_await runtime_.clock.SleepFor(kMinRoundSpacing);
+    const Duration pause = volumes.size() == kMaxRoundVolumeCount
+                               ? kPauseFactor * (runtime_.clock.GetTime() - start_time)
+                               : 0s;
+    co_await runtime_.clock.SleepFor(std::clamp(pause, kMinRoundSpacing, kMaxRoundSpacing));
     if (pending_volumes_.empty() && !should_check_all_) {
       co_await model_clock.WaitUntil(requested_, next_check_time);
     }

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kMinHeartbeatSpacing = 20ms;
+// A report is built from all volumes, at about a tenth of this time for each.
+constexpr Duration kReportSpacingPerVolume = 250us;
 constexpr Duration kMinCallTimeout = 500ms;
 constexpr Duration kLateResponseTimeout = 5s;
 // After a late response, a timeout is no reason to look for another leader for this time.
@@ -55,8 +57,18 @@ Task<> HeartbeatSender::SendHeartbeats() {
 
     if ((outcome && (requested_scope_ || view_cursor_)) ||
         co_await clock.WaitUntil(heartbeat_due_, start_time + options_.interval)) {
-      co_await clock.SleepUntil(start_time + kMinHeartbeatSpacing);
+      co_await WaitForSpacing(start_time);
     }
+  }
+}
+
+// Delays a heartbeat that an event has requested after the one at `previous_time`.
+Task<> HeartbeatSender::WaitForSpacing(TimePoint previous_time) {
+  Clock& clock = options_.runtime.clock;
+  co_await clock.SleepUntil(previous_time + kMinHeartbeatSpacing);
+  const TimePoint end_time = std::min(next_event_report_time_, previous_time + options_.interval);
+  while (!has_leader_request_ && !view_cursor_ && clock.GetTime() < end_time) {
+    co_await clock.WaitUntil(heartbeat_due_, end_time);
   }
 }
 
@@ -121,6 +133,9 @@ HeartbeatRequest HeartbeatSender::BuildRequest() {
     if (is_periodic) next_report_time_ = now + kReportInterval;
     request.report_time = leader_time_;
     request.report = options_.build_report();
+    has_leader_request_ = false;
+    next_event_report_time_ = options_.runtime.clock.GetTime() +
+                              (kReportSpacingPerVolume * std::ssize(request.report->volumes));
     report_filter_.FilterReport(*request.report, is_periodic ? ReportScope::kPeriodic : *scope);
   }
   return request;
@@ -144,6 +159,7 @@ void HeartbeatSender::HandleResponse(HeartbeatResponse& response) {
 void HeartbeatSender::HandleRequest(const RequestHeartbeatRequest& request) {
   UpdateLeader(request.term, request.leader_address);
   RecordLeaderTime(request.send_time);
+  has_leader_request_ = true;
   RequestReport(request.needs_activity ? ReportScope::kActivity : ReportScope::kEvents);
 }
 

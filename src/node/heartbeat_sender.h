@@ -50,6 +50,7 @@ class HeartbeatSender {
   uint64_t leader_term() const { return leader_term_; }
 
  private:
+  Task<> WaitForSpacing(TimePoint previous_time);
   Task<Result<>> SendHeartbeat(HeartbeatRequest request, bool is_periodic, TaskScope& calls);
   Task<> CallLeader(HeartbeatRequest request, Promise<Result<>> outcome);
   HeartbeatRequest BuildRequest();
@@ -69,6 +70,9 @@ class HeartbeatSender {
   HeartbeatDelaySampler delay_sampler_{options_.runtime.clock, options_.get_cpu_time};
   ControlDeltaDecoder deltas_;
   std::optional<ReportScope> requested_scope_;
+  bool has_leader_request_ = false;
+  // Before it, only a periodic heartbeat or the leader's request sends a report.
+  TimePoint next_event_report_time_ = TimePoint::min();
   TimePoint next_report_time_ = TimePoint::min();  // On the model clock.
   WaitQueue heartbeat_due_;
 };

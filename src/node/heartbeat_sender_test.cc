@@ -28,6 +28,7 @@ class HeartbeatSenderTest : public testing::Test {
     co_await leader.clock().SleepFor(response_delay);
     if (request.report && request.report->base_sequence <= applied_sequence) {
       applied_sequence = request.report->sequence;
+      ++report_count;
       for (const VolumeReport& volume : request.report->volumes) {
         reported_volumes.push_back(volume.volume);
       }
@@ -50,6 +51,7 @@ class HeartbeatSenderTest : public testing::Test {
   Duration response_delay{};
   ControlVersion version{1, 1};
   uint64_t applied_sequence = 0;
+  int report_count = 0;
   std::vector<VolumeId> reported_volumes;
 
   VirtualProcess node{world, "node:1"};
@@ -71,6 +73,24 @@ TEST_F(HeartbeatSenderTest, ReportHasOnlyTheChangedVolumes) {
   ++volumes[1].counters.write_count;
   EXPECT_THAT(RequestReport(), ElementsAre(2));
   EXPECT_THAT(RequestReport(), ElementsAre());
+}
+
+TEST_F(HeartbeatSenderTest, ManyVolumesSpaceTheReportsOfEventsButNotThoseThatTheLeaderRequests) {
+  for (VolumeId id = 4; id <= 1000; ++id) volumes.push_back({.volume = id});
+  RequestReport();
+  report_count = 0;
+  for (int count = 0; count < 100; ++count) {
+    sender.RequestReport();
+    world.RunFor(10ms);
+  }
+  EXPECT_THAT(report_count, testing::AllOf(testing::Ge(4), testing::Le(5)));
+
+  report_count = 0;
+  for (int count = 0; count < 10; ++count) {
+    sender.HandleRequest({.term = 1, .leader_address = "leader:1"});
+    world.RunFor(50ms);
+  }
+  EXPECT_GE(report_count, 10);
 }
 
 TEST_F(HeartbeatSenderTest, ChangeInALostReportIsRepeated) {

@@ -11,6 +11,7 @@ namespace spindown {
 namespace {
 
 constexpr Duration kDeletionRefreshInterval = 2s;
+constexpr Duration kDeletionRefreshSpacing = 10ms;  // Between the reads of two nodes.
 constexpr Duration kReplicationTimeout = 2s;
 constexpr Duration kRetryDelay = 250ms;
 constexpr size_t kMaxConfirmingPeerCount = 3;
@@ -193,7 +194,11 @@ void JournalReplicator::RequestDeletionRefresh(const HeartbeatResponse& response
 }
 
 Task<> JournalReplicator::RefreshDeletions() {
-  while (std::exchange(needs_deletion_refresh_, false)) {
+  while (needs_deletion_refresh_) {
+    // All nodes learn of a failure at once, and their reads must not delay its failovers.
+    const auto position = static_cast<int64_t>(node_ % (running_peers_.size() + 1));
+    if (position > 0) co_await runtime_.clock.SleepFor(position * kDeletionRefreshSpacing);
+    needs_deletion_refresh_ = false;
     co_await store_.RefreshDeletedVolumes();
     co_await runtime_.clock.SleepFor(kDeletionRefreshInterval);
   }

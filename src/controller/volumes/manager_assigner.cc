@@ -248,13 +248,30 @@ Task<> ManagerAssigner::CommitAssignments(std::vector<Assignment> assignments) {
   });
   for (std::span<const Assignment> remaining = assignments; !remaining.empty();) {
     std::span<const Assignment> batch = remaining;
-    if (const auto written = co_await store_.Write(BuildTransaction(batch)); !written) {
+    if (const auto written = co_await WriteEpochs(BuildTransaction(batch)); !written) {
       spdlog::error("cannot assign {} managers: {}", remaining.size(), written.error().message);
       co_return;
     }
     for (const Assignment& assignment : batch) RecordAssignment(assignment);
     remaining = remaining.subspan(batch.size());
   }
+}
+
+// Only this class writes the EpochChangeRecord, so its revision is known. Comparing it saves the
+// read with which LeaderStore::Write excludes the late application of an attempt that timed out.
+Task<Result<Revision>> ManagerAssigner::WriteEpochs(Transaction transaction) {
+  Result<Revision> revision = std::unexpected(Error{ErrorCode::kConflict});
+  if (epoch_changes_revision_ != 0) {
+    Transaction conditional = transaction;
+    conditional.comparisons.push_back({MakeKey<EpochChangeRecord>(""), epoch_changes_revision_});
+    revision = co_await store_.Commit(std::move(conditional));
+  }
+  // If an attempt was applied, no manager has received its epochs yet, so they can be rewritten.
+  if (HasError(revision, ErrorCode::kConflict)) {
+    revision = co_await store_.Write(std::move(transaction));
+  }
+  epoch_changes_revision_ = revision.value_or(0);
+  co_return revision;
 }
 
 Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment>& assignments) {

@@ -75,6 +75,7 @@ class ManagerAssigner {
   Task<> CommitAssignments(std::vector<Assignment> assignments);
   // Shortens `assignments` to those that fit into the transaction.
   Transaction BuildTransaction(std::span<const Assignment>& assignments);
+  Task<Result<Revision>> WriteEpochs(Transaction transaction);
   void RecordAssignment(const Assignment& assignment);
   Task<> RequestPlanLater();
 
@@ -97,6 +98,7 @@ class ManagerAssigner {
   uint32_t window_handover_count_ = 0;
   bool has_deferred_assignments_ = false;
   EpochChangeRecord epoch_changes_{.term = store_.term()};
+  Revision epoch_changes_revision_ = 0;  // 0 if unknown.
   Semaphore epoch_mutex_{1};
   TaskScope retry_timer_;
   TaskScope commits_;

@@ -6,6 +6,7 @@
 #include "base/payload_cursor.h"
 #include "manager/snapshot/preserver.h"
 #include "manager/state/byte_ranges.h"
+#include "manager/state/commit_postponement.h"
 
 namespace spindown::manager {
 namespace {
@@ -96,6 +97,7 @@ Relogger::Releases Relogger::PlanReleases() {
   const TimePoint now = volume_.clock().GetTime();
   Releases releases;
   bool is_blocked = false;
+  bool has_lost_stream = false;
   size_t newer_stream_count = streams_.size();
   for (const auto& [stream_id, stream] : streams_) {
     const bool is_excess = --newer_stream_count >= kMaxStreamCount && stream.end_index;
@@ -103,6 +105,7 @@ Relogger::Releases Relogger::PlanReleases() {
     if ((stream.NeedsEvacuation() || is_excess) && !volume_.directive().should_quiesce) {
       const bool can_relog = CanRelog(stream, true);
       is_blocked |= !can_relog;
+      has_lost_stream |= HasLostMember(stream);
       // Client writes need the last log space more than a drain that nothing waits for.
       const bool is_deferred = can_relog && IsPlannedDrain(stream) &&
                                append_queue_.SelectStream(now)->fill_fraction() >= kRelocationLimit;
@@ -119,6 +122,11 @@ Relogger::Releases Relogger::PlanReleases() {
           CanRelog(stream, false) && (HasManyDeadRecords() || HasSpareLogSpace());
       releases[stream_id] = {stream.compaction_end_index, can_relog, false};
     }
+  }
+  if (!has_lost_stream) {
+    lost_stream_commit_time_.reset();
+  } else if (!lost_stream_commit_time_) {
+    lost_stream_commit_time_ = now + GetLostStreamDelay(volume_.host());
   }
   forced_reclaim_time_ =
       is_blocked ? std::min(forced_reclaim_time_, now + kForcedReclaimDelay) : TimePoint::max();
@@ -227,6 +235,11 @@ void Relogger::RequestTruncation(const Releases& releases) {
     const auto release = releases.find(stream_id);
     const Stream& stream = streams_.GetStream(stream_id);
     if (release == releases.end() || start_index == stream.start_index) continue;
+    // The next round repeats this check within kMaxCheckInterval.
+    if (!release->second.is_forced && HasLostMember(stream) &&
+        volume_.clock().GetTime() < lost_stream_commit_time_) {
+      continue;
+    }
     if (release->second.is_forced ||
         start_index >= std::min(release->second.end_index, stream.committed_end_index)) {
       committer_.RequestCommit();

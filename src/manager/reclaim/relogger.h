@@ -85,6 +85,7 @@ class Relogger final : private CommitListener {
   StateCommitter& committer_;
   AppendQueue& append_queue_;
   // When an evacuation that has no stream to re-log to starts to force reclaim.
+  std::optional<TimePoint> lost_stream_commit_time_;  // Set while a lost stream has records.
   TimePoint forced_reclaim_time_ = TimePoint::max();
   Version pin_version_;  // The committed version when the pins were last made exact.
 };

@@ -33,6 +33,17 @@ Duration GetMaxPostponement(const HostContext& host) {
   return std::chrono::floor<std::chrono::minutes>(std::min(period, kMaxPostponement));
 }
 
+Duration GetLostStreamDelay(const HostContext& host) {
+  constexpr Duration kMaxDelay = 6s;
+  if (GetMaxPostponement(host) == 0s) return 0s;
+  const double fraction = (1 + (2 * Random(host.node).DrawFraction())) / 3;
+  return host.ToRealDuration(FromSeconds(ToSeconds(kMaxDelay) * fraction));
+}
+
+bool HasLostMember(const Stream& stream) {
+  return std::ranges::any_of(stream.disks, &DiskStatus::IsLost);
+}
+
 bool HasOnlyProgress(const VolumeContext& volume, const RunTable& runs, const StreamTable& streams,
                      const VolumeState& stored) {
   const auto is_run_settled = [](const Run& run, const RunState& stored_run) {

@@ -12,6 +12,11 @@ namespace spindown::manager {
 // share of the cluster's commit rate. Whole minutes, so that the managers keep their shared times.
 Duration GetMaxPostponement(const HostContext& host);
 
+// Returns how long the commit that seals or removes a stream with a lost member may wait, on the
+// unscaled clock. Zero in a small cluster. The managers of `host` share it, and so their requests.
+Duration GetLostStreamDelay(const HostContext& host);
+bool HasLostMember(const Stream& stream);
+
 // True if a commit would change only watermarks, indexes and the allocation map of `stored`, and no
 // log needs its truncation.
 bool HasOnlyProgress(const VolumeContext& volume, const RunTable& runs, const StreamTable& streams,

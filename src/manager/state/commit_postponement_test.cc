@@ -35,6 +35,12 @@ TEST_F(CommitPostponementTest, SmallWritesCommitOncePerPostponement) {
   EXPECT_EQ(Read({0, kSectorSize}), "b");
 }
 
+TEST_F(CommitPostponementTest, RecoveryFindsTheRecordsOfAPostponedCommit) {
+  EXPECT_EQ(CountCommits(2min, kBlock), 0);
+  FailOver();
+  EXPECT_EQ(Read({0, kSectorSize}), "b");
+}
+
 TEST_F(CommitPostponementTest, CommitRateFollowsTheWrittenBytes) {
   EXPECT_GE(CountCommits(10min, {0, kMiB}), 3);
 }
@@ -43,6 +49,41 @@ TEST_F(CommitPostponementTest, DrainOfALogEndsThePostponement) {
   EXPECT_EQ(CountCommits(1min, kBlock), 0);
   for (const NodeId node : {3, 5}) GetView(node).should_drain_log = true;
   EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3) && !HasStreamOn(5); }, 30s));
+}
+
+TEST_F(CommitPostponementTest, SealOfALostSpareStreamIsStoredAfterTheFailovers) {
+  KillNode(5);
+  world_.RunFor(2s);
+  Write(kBlock, 'c');
+  EXPECT_TRUE(HasStreamOn(5));
+  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(5); }, 8s));
+}
+
+TEST_F(CommitPostponementTest, WriteOnALostStreamDoesNotWaitForItsReplacement) {
+  KillNode(3);
+  const TimePoint start_time = GetTime();
+  for (const char value : {'c', 'd', 'e'}) Write(kBlock, value);
+  EXPECT_LT(GetTime() - start_time, 500ms);
+}
+
+TEST_F(CommitPostponementTest, LostStreamWithRecordsIsRemovedAfterTheFailovers) {
+  for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kNone;
+  world_.RunFor(1s);
+  Write(kBlock, 'c');
+  KillNode(3);
+  world_.RunFor(2s);
+  EXPECT_TRUE(HasStreamOn(3));
+  world_.RunFor(6s);
+  KillNode(4);
+  FailOver();
+  EXPECT_EQ(Read({0, kSectorSize}), "c");
+}
+
+TEST_F(CommitPostponementTest, LossOfTheLastStreamEndsTheDelay) {
+  KillNode(5);
+  world_.RunFor(1s);
+  KillNode(3);
+  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3) && !HasStreamOn(5); }, 1s));
 }
 
 }  // namespace

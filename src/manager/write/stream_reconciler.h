@@ -15,6 +15,10 @@ namespace spindown::manager {
 // A pair within one rack is opened only if both NodeRecords allow it, and is sealed at once when
 // the views no longer do.
 //
+// In a large cluster, a lost node takes a stream from thousands of volumes. One that still has a
+// ready stream seals the lost one at once, but defers that commit and the replacement by a few
+// seconds, so that the metadata store serves the failovers first.
+//
 // Where it would open a stream for a volume without a connection, a logged record or a recent
 // request, it seals all streams instead. That volume then costs no commit until its next request.
 class StreamReconciler {
@@ -43,6 +47,7 @@ class StreamReconciler {
   bool IsUsable(const DiskStatus& disk) const;
   bool IsUsable(const LogPair& pair) const;
   bool IsConverged() const;
+  bool MayDeferCommit() const;
 
   void SealObsoleteStreams();
   std::vector<LogPair> SelectPairsToOpen();
@@ -57,6 +62,7 @@ class StreamReconciler {
   StateCommitter& committer_;
   AppendQueue& append_queue_;
   TimePoint next_fallback_time_;
+  std::optional<TimePoint> deferred_commit_time_;  // Set while no commit is requested for a seal.
 };
 
 }  // namespace spindown::manager
