@@ -58,6 +58,8 @@ Controller::Controller(ControllerOptions options)
   server_.RegisterCallback<ReportLinksRequest>([this](const auto& request, auto reply) {
     reply.Send(leader() != nullptr ? leader()->HandleLinkReport(request) : MakeStandbyError());
   });
+  server_.RegisterTask<RelayReadRequest>(relayed_reads_,
+                                         std::bind_front(&ReadRelay::HandleRequest, &relay_));
   tasks_.Spawn(RunHistories());
 }
 
@@ -74,6 +76,7 @@ Task<> Controller::RunHistories() {
     const Result<> ended = co_await history_guard_.WaitForHistoryEnd();
     spdlog::error("discarding all cached metadata: {}", ended.error().message);
     terms.CancelAll();
+    relayed_reads_.CancelAll();
     election_.ResetLeader();
     history_guard_.ResetHistory();
   }

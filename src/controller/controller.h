@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "connectivity/read_relay.h"
 #include "controller/election/election.h"
 #include "controller/leader.h"
 #include "metadata/batching_store.h"
@@ -45,6 +46,8 @@ class Controller {
   WallTime start_time_;
   Election election_;
   RpcServer server_;
+  ReadRelay relay_{options_.runtime.clock, history_guard_};
+  TaskScope relayed_reads_;
   std::unique_ptr<Leader> leader_;
   bool is_leader_ready_ = false;
   TaskScope tasks_;

@@ -33,7 +33,8 @@ Task<> FollowClusterSettings(MetadataStore& metadata, Clock& clock, Config& conf
                              std::function<void()> handle_change) {
   for (Revision revision = 0;; co_await clock.SleepFor(kPollInterval)) {
     const auto stored = co_await GetRecord<SettingsRecord>(metadata, std::string());
-    if (!stored || std::exchange(revision, stored->revision) == stored->revision) continue;
+    if (!stored || stored->revision <= revision) continue;
+    revision = stored->revision;
     ApplyRecord(stored->record, config);
     if (handle_change) handle_change();
   }

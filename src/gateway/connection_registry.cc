@@ -99,10 +99,12 @@ Task<Result<>> ConnectionRegistry::Registration::WaitUntilStored() {
 }
 
 ConnectionRegistry::ConnectionRegistry(Runtime& runtime, MetadataStore& metadata,
-                                       std::string gateway_name, std::string_view listener_name,
+                                       RelayedStore& relayed_metadata, std::string gateway_name,
+                                       std::string_view listener_name,
                                        RetentionSender send_retention)
     : runtime_(runtime),
       metadata_(metadata),
+      relayed_metadata_(relayed_metadata),
       gateway_name_(std::move(gateway_name)),
       send_retention_(std::move(send_retention)),
       instance_id_(runtime.random()),
@@ -150,6 +152,7 @@ Task<Result<>> ConnectionRegistry::TryRemoveStaleEntries() {
 Task<> ConnectionRegistry::DetectSharedName() {
   for (TaskScope retention; !is_name_shared_;) {
     co_await runtime_.clock.SleepFor(GatewayRestartRecord::kPollInterval);
+    if (retention.empty() && !co_await MayBeReplaced()) continue;
     if (retention.empty()) retention.Spawn(RetainConnections());
     const auto restart = co_await GetRecord<GatewayRestartRecord>(metadata_, gateway_name_);
     if (!IsTransportError(restart)) retention.CancelAll();
@@ -157,6 +160,16 @@ Task<> ConnectionRegistry::DetectSharedName() {
   }
   spdlog::error("another gateway has the name {}; give each a unique --name", gateway_name_);
   for (const auto& [volume, local] : volumes_) RecordChange(volume);
+}
+
+// A gateway that is replaced must then read the record directly: if it reaches only the controller,
+// it cannot store its entries, and the managers must retain them.
+Task<bool> ConnectionRegistry::MayBeReplaced() {
+  const auto entries =
+      co_await relayed_metadata_.TryRelayedRead({MakeKey<GatewayRestartRecord>(gateway_name_)});
+  if (!entries) co_return true;
+  const auto restart = DecodeRecord<GatewayRestartRecord>(entries->front());
+  co_return restart && restart->record.ReplacesInstance(instance_id_);
 }
 
 // Runs until the metadata store answers.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/identifiers.h"
+#include "connectivity/read_relay.h"
 #include "metadata/connection_list.h"
 #include "metadata/metadata_store.h"
 #include "runtime/runtime.h"
@@ -55,8 +56,9 @@ class ConnectionRegistry {
   // Sends a RetainConnectionRequest.
   using RetentionSender = std::function<void(VolumeId, const ClientConnection&)>;
 
-  ConnectionRegistry(Runtime& runtime, MetadataStore& metadata, std::string gateway_name,
-                     std::string_view listener_name, RetentionSender send_retention);
+  ConnectionRegistry(Runtime& runtime, MetadataStore& metadata, RelayedStore& relayed_metadata,
+                     std::string gateway_name, std::string_view listener_name,
+                     RetentionSender send_retention);
 
  private:
   // Exists while the volume has a connection or an update in progress.
@@ -79,6 +81,7 @@ class ConnectionRegistry {
   Task<> RemoveStaleEntries();
   Task<Result<>> TryRemoveStaleEntries();
   Task<> DetectSharedName();
+  Task<bool> MayBeReplaced();
   Task<> RetainConnections();
   void RecordChange(VolumeId volume);
   Task<> StoreChanges(VolumeId volume);
@@ -87,6 +90,7 @@ class ConnectionRegistry {
 
   Runtime& runtime_;
   MetadataStore& metadata_;
+  RelayedStore& relayed_metadata_;
   std::string gateway_name_;
   RetentionSender send_retention_;
   uint64_t instance_id_;

@@ -4,9 +4,9 @@
 
 namespace spindown {
 
-Task<Result<>> EpochCache::RefreshPages(std::set<uint32_t> page_ids) {
+Task<Result<>> EpochCache::RefreshPages(MetadataStore& metadata, std::set<uint32_t> page_ids) {
   std::erase_if(pages_, [&](const auto& entry) { return !page_ids.contains(entry.first); });
-  const auto changes = co_await GetRecordOrDefault<EpochChangeRecord>(metadata_, std::string());
+  const auto changes = co_await GetRecordOrDefault<EpochChangeRecord>(metadata, std::string());
   if (!changes) co_return ForwardError(changes);
   const auto get_version = [&](uint32_t page_id) {
     return std::pair(changes->record.term, changes->record.GetWriteCount(page_id));
@@ -21,7 +21,7 @@ Task<Result<>> EpochCache::RefreshPages(std::set<uint32_t> page_ids) {
       batch.push_back(page_ids.extract(page_ids.begin()).value());
       keys.push_back(MakeKey<EpochPageRecord>(batch.back()));
     }
-    const auto entries = co_await metadata_.GetBatch(std::move(keys));
+    const auto entries = co_await metadata.GetBatch(std::move(keys));
     if (!entries) co_return ForwardError(entries);
     for (size_t index = 0; index < batch.size(); ++index) {
       const auto page = DecodeRecord<EpochPageRecord>((*entries)[index]);

@@ -13,11 +13,9 @@ namespace spindown {
 // outdated page costs time, and never a right answer.
 class EpochCache {
  public:
-  explicit EpochCache(MetadataStore& metadata) : metadata_(metadata) {}
-
   // Keeps exactly the pages of `page_ids`. It reads one small key, and only the new or changed
-  // pages. Calls must not overlap.
-  Task<Result<>> RefreshPages(std::set<uint32_t> page_ids);
+  // pages. Calls must not overlap, and can be cancelled.
+  Task<Result<>> RefreshPages(MetadataStore& metadata, std::set<uint32_t> page_ids);
   // Returns 0 if the epoch is unknown.
   Epoch GetEpoch(VolumeId volume) const;
 
@@ -27,7 +25,6 @@ class EpochCache {
     std::vector<Epoch> epochs;
   };
 
-  MetadataStore& metadata_;
   std::map<uint32_t, Page> pages_;
 };
 

@@ -18,13 +18,13 @@ class EpochCacheTest : public testing::Test {
     ASSERT_TRUE(server.Commit({.puts = {{MakeKey<EpochPageRecord>(page_id), EncodeRecord(page)},
                                         {MakeKey<EpochChangeRecord>(""), EncodeRecord(changes)}}}));
   }
-  void RefreshPages() { ASSERT_TRUE(world.RunToCompletion(cache.RefreshPages({0, 1}), 1h)); }
+  void RefreshPages() { ASSERT_TRUE(world.RunToCompletion(cache.RefreshPages(store, {0, 1}), 1h)); }
 
   VirtualWorld world;
   MemoryMetadataServer server{world};
   VirtualProcess process{world, "gateway:1"};
   MemoryMetadataStore store{server, process};
-  EpochCache cache{store};
+  EpochCache cache;
   EpochChangeRecord changes{.term = 1};
 };
 

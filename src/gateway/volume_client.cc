@@ -23,16 +23,17 @@ constexpr Duration kEpochPollInterval = 2s;
 class SessionClient final : public VolumeClient {
  public:
   SessionClient(Runtime& runtime, MetadataStore& metadata, std::string gateway_name,
-                std::string_view listener_name, VolumeSampler* sampler)
+                std::string_view listener_name, VolumeSampler* sampler, HistoryGuard* guard)
       : links_({.runtime = runtime,
                 .metadata = metadata,
                 .describe_sender = [this, gateway_name] { return DescribeGateway(gateway_name); }}),
         runtime_(links_.runtime()),
         metadata_(metadata),
         sampler_(sampler),
+        relayed_metadata_(runtime, metadata, guard),
         watchdog_(runtime.clock),
         confirmer_(runtime),
-        registry_(runtime, metadata, std::move(gateway_name), listener_name,
+        registry_(runtime, metadata, relayed_metadata_, std::move(gateway_name), listener_name,
                   [this](VolumeId volume, const ClientConnection& connection) {
                     retention_scope_.Spawn(
                         SendRetention(volume, {.connection = EncodeProtobuf(connection)}));
@@ -184,20 +185,30 @@ class SessionClient final : public VolumeClient {
   // Keeps the routes of idle volumes current, so that they also serve in an outage of the metadata
   // store, and erases the entries of ended sessions. Ends with the last session.
   Task<> PollEpochs() {
-    while (true) {
-      co_await runtime_.clock.WaitFor(watchdog_.poll_requested(), kEpochPollInterval);
+    for (TaskScope relayed_refresh;;) {
+      const bool is_urgent =
+          co_await runtime_.clock.WaitFor(watchdog_.poll_requested(), kEpochPollInterval);
       const auto is_expired = [](const auto& entry) { return entry.second.expired(); };
       std::erase_if(sessions_by_id_, is_expired);
       std::erase_if(sessions_by_name_, is_expired);
       if (sessions_by_id_.empty()) co_return;
-      std::set<uint32_t> page_ids;
-      for (const auto& [id, session] : sessions_by_id_) {
-        page_ids.insert(id / EpochPageRecord::kVolumeCount);
+      if (is_urgent) {
+        relayed_refresh.CancelAll();
+        co_await RefreshEpochs(metadata_);
+      } else if (relayed_refresh.empty()) {
+        relayed_refresh.Spawn(RefreshEpochs(relayed_metadata_));
       }
-      if (!co_await epochs_.RefreshPages(std::move(page_ids))) continue;
-      for (const auto& [id, entry] : sessions_by_id_) {
-        if (const auto session = entry.lock()) session->channel.ReportEpoch(epochs_.GetEpoch(id));
-      }
+    }
+  }
+
+  Task<> RefreshEpochs(MetadataStore& metadata) {
+    std::set<uint32_t> page_ids;
+    for (const auto& [id, session] : sessions_by_id_) {
+      page_ids.insert(id / EpochPageRecord::kVolumeCount);
+    }
+    if (!co_await epochs_.RefreshPages(metadata, std::move(page_ids))) co_return;
+    for (const auto& [id, entry] : sessions_by_id_) {
+      if (const auto session = entry.lock()) session->channel.ReportEpoch(epochs_.GetEpoch(id));
     }
   }
 
@@ -205,7 +216,8 @@ class SessionClient final : public VolumeClient {
   Runtime& runtime_;
   MetadataStore& metadata_;
   VolumeSampler* sampler_;
-  EpochCache epochs_{metadata_};
+  RelayedStore relayed_metadata_;
+  EpochCache epochs_;
   FailoverWatchdog watchdog_;
   // Bypasses `links_`: a broken link to a logger fails no request, so no manager needs to move.
   EpochConfirmer confirmer_;
@@ -221,11 +233,11 @@ class SessionClient final : public VolumeClient {
 
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
                                                std::string gateway_name, std::string listener_name,
-                                               VolumeSampler* sampler) {
+                                               VolumeSampler* sampler, HistoryGuard* guard) {
   if (listener_name.empty()) listener_name = runtime.network.GetLocalAddress();
   if (gateway_name.empty()) gateway_name = runtime.network.GetLocalAddress();
   return std::make_unique<SessionClient>(runtime, metadata, std::move(gateway_name), listener_name,
-                                         sampler);
+                                         sampler, guard);
 }
 
 }  // namespace spindown

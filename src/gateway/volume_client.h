@@ -15,6 +15,7 @@
 
 namespace spindown {
 
+class HistoryGuard;
 struct VolumeGrants;
 class VolumeSampler;
 
@@ -111,10 +112,12 @@ class VolumeClient {
 
 // The referenced objects must outlive the VolumeClient. `gateway_name` is unique in the cluster and
 // survives a restart. No two running processes on any hosts have one `listener_name`. If either is
-// empty, the local network address is used. `sampler` is optional.
+// empty, the local network address is used. `sampler` is optional. For `guard`, see
+// RelayedStore.
 std::unique_ptr<VolumeClient> MakeVolumeClient(Runtime& runtime, MetadataStore& metadata,
                                                std::string gateway_name = {},
                                                std::string listener_name = {},
-                                               VolumeSampler* sampler = nullptr);
+                                               VolumeSampler* sampler = nullptr,
+                                               HistoryGuard* guard = nullptr);
 
 }  // namespace spindown

@@ -11,13 +11,11 @@ namespace spindown {
 namespace {
 
 constexpr size_t kMaxIdleConnectionsPerOrigin = 32;
-// Below the timeout of HttpServer, so that a request does not race with the server's close.
-constexpr Duration kIdleTimeout = 30s;
 
 class PooledHttpClient final : public HttpClient {
  public:
-  PooledHttpClient(EventLoop& loop, std::optional<TlsContext> tls)
-      : loop_(loop), tls_(std::move(tls)) {}
+  PooledHttpClient(EventLoop& loop, std::optional<TlsContext> tls, Duration first_idle_timeout)
+      : loop_(loop), tls_(std::move(tls)), first_idle_timeout_(first_idle_timeout) {}
 
   Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request,
                                   Duration timeout) override {
@@ -66,20 +64,23 @@ class PooledHttpClient final : public HttpClient {
   void ReleaseConnection(const std::string& origin, HttpConnection connection) {
     std::vector<HttpConnection>& pool = idle_connections_[origin];
     if (!connection.is_persistent() || pool.size() >= kMaxIdleConnectionsPerOrigin) return;
-    connection.stream().SetDeadline(loop_.clock().GetTime() + kIdleTimeout);
+    connection.stream().SetDeadline(loop_.clock().GetTime() +
+                                    (pool.empty() ? first_idle_timeout_ : kIdleTimeout));
     pool.push_back(std::move(connection));
   }
 
   EventLoop& loop_;
   std::optional<TlsContext> tls_;
+  Duration first_idle_timeout_;
   std::map<std::string, std::vector<HttpConnection>> idle_connections_;
   TaskScope exchanges_;
 };
 
 }  // namespace
 
-std::unique_ptr<HttpClient> HttpClient::Create(EventLoop& loop, std::optional<TlsContext> tls) {
-  return std::make_unique<PooledHttpClient>(loop, std::move(tls));
+std::unique_ptr<HttpClient> HttpClient::Create(EventLoop& loop, std::optional<TlsContext> tls,
+                                               Duration first_idle_timeout) {
+  return std::make_unique<PooledHttpClient>(loop, std::move(tls), first_idle_timeout);
 }
 
 }  // namespace spindown

@@ -17,8 +17,13 @@ class HttpClient {
  public:
   static constexpr uint64_t kMaxResponseSize = 256 * kMiB;
 
-  // An https origin requires `tls`.
-  static std::unique_ptr<HttpClient> Create(EventLoop& loop, std::optional<TlsContext> tls);
+  // Below the timeout of HttpServer, so that a request does not race with the server's close.
+  static constexpr Duration kIdleTimeout = 30s;
+
+  // An https origin requires `tls`. One idle connection to each origin stays open for
+  // `first_idle_timeout`, and the others for kIdleTimeout.
+  static std::unique_ptr<HttpClient> Create(EventLoop& loop, std::optional<TlsContext> tls,
+                                            Duration first_idle_timeout = kIdleTimeout);
   virtual ~HttpClient() = default;
 
   // Sends `request` at most once, and returns the response whatever its status. After kUnavailable

@@ -85,9 +85,13 @@ Task<Result<std::vector<KeyValue>>> HistoryGuard::GetBatch(std::vector<std::stri
 Task<Result<std::vector<KeyValue>>> HistoryGuard::ReadWithMarkers(std::vector<std::string> keys) {
   const size_t key_count = keys.size();
   std::ranges::move(ListMarkerKeys(), std::back_inserter(keys));
-  while (!has_ended_) {
+  for (bool needs_confirmation = false; !has_ended_;) {
     // A concurrent operation can return newer markers than this read.
     const Markers known = markers_;
+    if (needs_confirmation) {
+      const Result<KeyValue> confirmed = co_await store_.GetConfirmed(MakeKey<ClusterRecord>(""));
+      if (!confirmed) co_return HandleError(confirmed.error());
+    }
     Result<std::vector<KeyValue>> entries = co_await store_.GetBatch(keys);
     if (!entries) co_return HandleError(entries.error());
     const std::span marker_entries = std::span(*entries).subspan(key_count);
@@ -98,7 +102,10 @@ Task<Result<std::vector<KeyValue>>> HistoryGuard::ReadWithMarkers(std::vector<st
       if (known.empty()) continue;
       break;
     }
-    if (!known.empty() && !FindRollbackEvidence(known, current).empty()) break;
+    if (!known.empty() && !FindRollbackEvidence(known, current).empty()) {
+      if (has_relayed_markers_ && !std::exchange(needs_confirmation, true)) continue;
+      break;
+    }
     AdvanceMarkers(current);
     entries->resize(key_count);
     co_return entries;
@@ -134,6 +141,17 @@ Transaction HistoryGuard::AddMarkerComparisons(Transaction transaction) const {
         {markers_[index].key, markers_[index].revision, index == kRenewalIndex});
   }
   return transaction;
+}
+
+bool HistoryGuard::AcceptRelayedMarkers(const Markers& known, const Markers& relayed) {
+  if (has_ended_ || known.empty() || relayed.size() != kMarkerCount ||
+      relayed[kRollbackIndex].revision != 0 || !HasSameOrigin(known, relayed) ||
+      !FindRollbackEvidence(known, relayed).empty()) {
+    return false;
+  }
+  has_relayed_markers_ = true;
+  AdvanceMarkers(relayed);
+  return true;
 }
 
 Task<Result<uint64_t>> HistoryGuard::CountKeys(std::string prefix) {
@@ -177,6 +195,7 @@ Task<Result<>> HistoryGuard::WaitForHistoryEnd() {
 
 void HistoryGuard::ResetHistory() {
   markers_.clear();
+  has_relayed_markers_ = false;
   has_ended_ = false;
 }
 

@@ -37,6 +37,13 @@ class HistoryGuard final : public MetadataStore {
   // Returns `transaction` with the comparisons that Commit would add now.
   Transaction AddMarkerComparisons(Transaction transaction) const;
   bool has_ended() const { return has_ended_; }
+  // The newest entry of each marker key. Empty until the store has a cluster.
+  const std::vector<KeyValue>& markers() const { return markers_; }
+  // For a read by another process, which began when this guard had the markers `known`, and after
+  // which that process had `relayed`. Returns true, and adopts those, if they continue this
+  // history. It never ends the history: only a direct read can.
+  bool AcceptRelayedMarkers(const std::vector<KeyValue>& known,
+                            const std::vector<KeyValue>& relayed);
 
   // Completes, with kPermissionDenied, once the history has ended and the store belongs to this
   // cluster. If that store was rolled back, it has a RollbackRecord by then.
@@ -58,7 +65,9 @@ class HistoryGuard final : public MetadataStore {
   MetadataStore& store_;
   Clock& clock_;
   std::optional<NodeId> node_;
-  Markers markers_;  // The newest entry of each marker key. Empty until the store has a cluster.
+  Markers markers_;
+  // An unconfirmed read can then be older than `markers_`, which another client has read.
+  bool has_relayed_markers_ = false;
   bool has_ended_ = false;
   WaitQueue ended_;
 };

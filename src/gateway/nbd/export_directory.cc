@@ -158,7 +158,7 @@ Task<Result<bool>> ExportDirectory::ReadStoredGrant(VolumeId volume, ClientIdent
 
 Task<Result<bool>> ExportDirectory::RecheckStoredGrant(VolumeId volume, std::string client,
                                                        std::optional<Revision>& checked_revision) {
-  const Result<KeyValue> revocation = co_await metadata_.Get(MakeRevocationKey(volume));
+  const Result<KeyValue> revocation = co_await polled_metadata_.Get(MakeRevocationKey(volume));
   if (!revocation) co_return ForwardError(revocation);
   if (revocation->revision == checked_revision) co_return true;
   const Result<bool> is_granted = co_await ReadStoredGrant(volume, std::move(client));

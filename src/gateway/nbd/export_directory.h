@@ -19,8 +19,10 @@ using ClientIdentity = std::optional<std::string>;
 // The volumes as each client sees them. A volume without a grant appears not to exist.
 class ExportDirectory {
  public:
-  ExportDirectory(Clock& clock, MetadataStore& metadata, VolumeClient& volumes)
-      : clock_(clock), metadata_(metadata), volumes_(volumes) {}
+  // Only the revocation keys are read from `polled_metadata`.
+  ExportDirectory(Clock& clock, MetadataStore& metadata, MetadataStore& polled_metadata,
+                  VolumeClient& volumes)
+      : clock_(clock), metadata_(metadata), polled_metadata_(polled_metadata), volumes_(volumes) {}
 
   // Concurrent calls share their reads, so clients cannot multiply the load on the metadata store.
   Task<Result<std::vector<std::string>>> ListExports(ClientIdentity client);
@@ -61,6 +63,7 @@ class ExportDirectory {
 
   Clock& clock_;
   MetadataStore& metadata_;
+  MetadataStore& polled_metadata_;
   VolumeClient& volumes_;
   size_t opening_count_ = 0;
   TimePoint burst_end_time_ = TimePoint::min();

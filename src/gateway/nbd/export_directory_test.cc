@@ -68,7 +68,7 @@ class ExportDirectoryTest : public testing::Test, public FakeCluster {
   VirtualProcess process{world, "gateway:1"};
   FaultyStore store{metadata, process};
   std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store);
-  ExportDirectory exports{world.clock(), store, *client};
+  ExportDirectory exports{world.clock(), store, store, *client};
   GrantLease lease{world.clock(), /*is_required=*/true};
 };
 

@@ -1,4 +1,6 @@
 #include "gateway/nbd/nbd_server.h"
+#include "connectivity/read_relay.h"
+#include "metadata/batching_store.h"
 
 #include <spdlog/spdlog.h>
 
@@ -25,8 +27,8 @@ class NbdServer {
         clock_(options.runtime.clock),
         config_(options.config.gateway),
         volumes_(MakeVolumeClient(options.runtime, options.metadata, options.gateway_name,
-                                  options.listener_name, options.sampler)),
-        exports_(clock_, options.metadata, *volumes_),
+                                  options.listener_name, options.sampler, options.guard)),
+        exports_(clock_, options.metadata, polled_metadata_, *volumes_),
         shared_buffer_(clock_, config_.buffer_size) {}
 
   Task<> AcceptConnections() {
@@ -100,6 +102,8 @@ class NbdServer {
   Clock& clock_;
   const GatewayConfig& config_;
   std::unique_ptr<VolumeClient> volumes_;
+  RelayedStore relayed_metadata_{options_.runtime, options_.metadata, options_.guard};
+  BatchingStore polled_metadata_{relayed_metadata_, options_.runtime};
   nbd::ExportDirectory exports_;
   nbd::BufferPool shared_buffer_;
   uint32_t connection_count_ = 0;

@@ -12,6 +12,7 @@
 
 namespace spindown {
 
+class HistoryGuard;
 class VolumeSampler;
 
 // The referenced objects must outlive the task.
@@ -27,6 +28,7 @@ struct NbdServerOptions {
   std::string gateway_name;
   std::string listener_name;
   VolumeSampler* sampler = nullptr;
+  HistoryGuard* guard = nullptr;
 };
 
 // Serves every volume as an export. Never completes; destroying the task closes the connections.

@@ -28,8 +28,6 @@ constexpr int kLatencySampleCount = 16;
 // The budget of hedged attempts is a token bucket.
 constexpr Duration kHedgeInterval = 500ms;
 constexpr int kMaxHedgeBurst = 8;
-// A transaction goes only to an endpoint that has responded this recently.
-constexpr Duration kMaxResponseAge = 500ms;
 // etcd limits a page only by its count, and visits the rest of the range for each page. So the
 // count follows the sizes of the previous page.
 constexpr uint32_t kFirstPageCount = 1000;
@@ -38,6 +36,9 @@ constexpr uint64_t kTargetPageSize = 2 * kMiB;
 // A page is slow and costly, so its timeout and its hedge delay are longer by this factor.
 constexpr int kPageTimeoutFactor = 6;
 constexpr uint64_t kMaxConcurrentOperations = EtcdEndpoint::kMaxConnectionCount;
+// etcd closes no idle connection, and a TLS handshake costs it more than a request. This exceeds
+// the interval of a node's rarest periodic request.
+constexpr Duration kConnectionIdleTimeout = 15min;
 constexpr size_t kMaxQuotedBodySize = 200;
 constexpr const char* kRangePath = "/v3/kv/range";
 constexpr const char* kTransactionPath = "/v3/kv/txn";
@@ -67,7 +68,7 @@ class EtcdStore final : public MetadataStore {
   EtcdStore(EventLoop& loop, EtcdOptions options)
       : clock_(loop.clock()),
         options_(std::move(options)),
-        client_(HttpClient::Create(loop, options_.tls)),
+        client_(HttpClient::Create(loop, options_.tls, kConnectionIdleTimeout)),
         // Spreads the processes of a cluster over the members.
         endpoint_index_(getpid() % options_.endpoints.size()) {
     for (const std::string& endpoint : options_.endpoints) {
@@ -346,7 +347,7 @@ class EtcdStore final : public MetadataStore {
         {.method = "POST", .target = std::move(path), .body = std::move(body)}, deadline);
     if (response && response->status == 200) {
       endpoint_index_ = index;
-      endpoint_expiry_ = clock_.GetTime() + kMaxResponseAge;
+      endpoint_expiry_ = clock_.GetTime() + options_.max_response_age;
       co_return std::move(response->body);
     }
     if (response && IsPermanentRefusal(*response)) {

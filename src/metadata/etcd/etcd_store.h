@@ -16,6 +16,10 @@ struct EtcdOptions {
   // Prepended to every key, so that clusters can share one etcd.
   std::string key_prefix = "/spindown/";
   std::optional<TlsContext> tls;  // Required for https endpoints.
+  // A transaction goes only to an endpoint that has responded this recently, and otherwise follows
+  // a read that selects one. A longer time saves that read, but the first transaction after the
+  // failure of a member then fails.
+  Duration max_response_age = 500ms;
 };
 
 // Returns a client of the JSON gateway of etcd 3.4 or later, without connecting. A read that fails

@@ -22,7 +22,6 @@ const HttpResponse kNoResponse{.status = 0};
 class EtcdStoreTest : public testing::Test {
  protected:
   EtcdStoreTest() {
-    EtcdOptions options;
     for (auto& member : members) {
       member = HttpServer::Start(loop, {.listen_address = "127.0.0.1:0"},
                                  std::bind_front(&EtcdStoreTest::HandleRequest, this))
@@ -43,6 +42,7 @@ class EtcdStoreTest : public testing::Test {
 
   EventLoop loop;
   std::array<std::unique_ptr<HttpServer>, 3> members;
+  EtcdOptions options;
   std::unique_ptr<MetadataStore> store;
   std::vector<HttpResponse> responses;
   std::vector<std::string> targets;
@@ -54,6 +54,24 @@ TEST_F(EtcdStoreTest, TransactionGoesToMemberThatAnsweredRead) {
   responses = {kNoLeader, kNoLeader, kSuccess, kSuccess};
   EXPECT_EQ(loop.Run(store->Commit({})).value(), 5);
   EXPECT_THAT(hosts, ElementsAre(testing::Ne(hosts[2]), testing::Ne(hosts[2]), hosts[2], hosts[2]));
+}
+
+TEST_F(EtcdStoreTest, TransactionNeedsAReadOnlyAfterMaxResponseAgeOrAFailure) {
+  options.max_response_age = 1h;
+  store = CreateEtcdStore(loop, options).value();
+  responses = {kSuccess, kSuccess, kNoLeader, kSuccess, kSuccess};
+  EXPECT_TRUE(loop.Run(store->Commit({})));
+  EXPECT_FALSE(loop.Run(store->Commit({})));
+  EXPECT_TRUE(loop.Run(store->Commit({})));
+  EXPECT_THAT(targets, ElementsAre("/v3/kv/range", "/v3/kv/txn", "/v3/kv/txn", "/v3/kv/range",
+                                   "/v3/kv/txn"));
+
+  options.max_response_age = 0s;
+  store = CreateEtcdStore(loop, options).value();
+  targets.clear();
+  responses.assign(4, kSuccess);
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(loop.Run(store->Commit({})));
+  EXPECT_EQ(std::ranges::count(targets, "/v3/kv/range"), 2);
 }
 
 TEST_F(EtcdStoreTest, FailedTransactionIsNotRepeated) {

@@ -276,6 +276,19 @@ TEST_F(ClusterConnectionTest, GatewayWithoutTheStoreStaysListedBesideOneWithTheS
   EXPECT_TRUE(DeleteVolume());
 }
 
+TEST_F(ClusterConnectionTest, GatewayWithOnlyRelayedReadsStaysListedBesideOneWithTheSameName) {
+  Connect();
+  world_.RunFor(1min);  // It finds the leader.
+  world_.fabric().Partition("gateway:1", MemoryMetadataServer::kAddress);
+  SimulatedGateway host(cluster_, "gateway:2");
+  host.client = MakeVolumeClient(host.process.runtime(), host.metadata, "gateway:1");
+  world_.RunFor(1min);
+  const auto list = DecodeRecord<ConnectionListRecord>(
+      cluster_.metadata().Get(MakeKey<ConnectionListRecord>(kVolume)));
+  ASSERT_EQ(list.value().record.connections.size(), 1);
+  EXPECT_TRUE(list->record.connections.front().is_gateway_name_shared);
+}
+
 TEST_F(ClusterConnectionTest, FencedConnectionDoesNotPreventDeletion) {
   Connect();
   KillGateway();
