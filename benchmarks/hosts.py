@@ -120,7 +120,11 @@ class Host:
                 *(["--allow-single-member"] if len(members) == 1 else []),
             ]
         if address in self.controller_hosts:
-            yield "controller", [f"--api-listen={address}:{self.ports['api']}", *member_arguments]
+            yield "controller", [
+                f"--api-listen={address}:{self.ports['api']}",
+                f"--dir={self._directory}/controller",
+                *member_arguments,
+            ]
         if address in self._options.hosts:
             for index in range(self._options.nodes_per_host):
                 self._define_node(index, member_arguments)

@@ -38,10 +38,10 @@ std::unexpected<Error> MakeCapError(const NodeEntry& node) {
                    FormatNodeName(node.id()));
 }
 
-std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
+std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster, VolumeFilter& waiting_volumes) {
   std::set<NodeId> nodes;
-  for (const auto& [id, volume] : cluster.volumes()) {
-    const std::vector<NodeId>& needed = volume.observation.report.needed_nodes;
+  for (const VolumeId id : waiting_volumes.ListVolumes()) {
+    const std::vector<NodeId>& needed = cluster.FindVolume(id)->observation.report.needed_nodes;
     nodes.insert(needed.begin(), needed.end());
   }
   return nodes;
@@ -49,13 +49,13 @@ std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster) {
 
 // True if a recovery or a read may wait for `node`. A serving manager also lists homes that it
 // needs only for reclaim, and does not count the reads that wait for a log.
-bool IsAwaitedByRequest(const ClusterState& cluster, NodeId node) {
+bool IsAwaitedByRequest(const ClusterState& cluster, VolumeFilter& waiting_volumes, NodeId node) {
   const auto has_waiting_read = [&](const HomeDiskReport& disk) {
     return disk.disk.node == node && disk.waiting_request_count > 0;
   };
   const bool has_streams = cluster.nodes().at(node).SumOccupancy().stream_count > 0;
-  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
-    const VolumeReport& report = entry.second.observation.report;
+  return std::ranges::any_of(waiting_volumes.ListVolumes(), [&](VolumeId id) {
+    const VolumeReport& report = cluster.FindVolume(id)->observation.report;
     return std::ranges::count(report.needed_nodes, node) > 0 &&
            (report.phase != ManagerPhase::kServing || has_streams ||
             std::ranges::any_of(report.home_disks, has_waiting_read));
@@ -360,7 +360,8 @@ bool BootSequencer::IsFailedNodeNeeded(const NodeEntry& node) const {
        environment_.GetTime() - node.lifecycle.state_change_time() >= kRelogTimeout);
   const bool has_needed_log = node.SumOccupancy().stream_count > 0 &&
                               (awaits_relog || HoldsIrreplaceableLog(cluster_, node.id()));
-  return has_needed_log || IsBootableWitness(node) || IsAwaitedByRequest(cluster_, node.id()) ||
+  return has_needed_log || IsBootableWitness(node) ||
+         IsAwaitedByRequest(cluster_, waiting_volumes_, node.id()) ||
          HoldsOnlyCopy(cluster_, node.id());
 }
 
@@ -448,7 +449,7 @@ NodeEntry* BootSequencer::SelectNextBoot() const {
     if (ShouldBoot(node) || ShouldReset(node)) candidates.push_back(&node);
   }
   if (candidates.empty()) return nullptr;
-  const std::set<NodeId> awaited = FindAwaitedNodes(cluster_);
+  const std::set<NodeId> awaited = FindAwaitedNodes(cluster_, waiting_volumes_);
   const bool should_defer =
       limits_.cap() && ShouldDeferLastWitness(cluster_, *limits_.cap(), candidates);
   std::ranges::stable_sort(candidates, {}, [&](const NodeEntry* node) {

@@ -12,6 +12,7 @@
 #include "controller/state/leader_environment.h"
 #include "controller/state/planner.h"
 #include "controller/state/power_limits.h"
+#include "controller/state/volume_filter.h"
 #include "controller/telemetry/event_log.h"
 
 namespace spindown {
@@ -97,6 +98,9 @@ class BootSequencer {
   const PowerLimits& limits_;
   NodeProber& prober_;
   PowerMeter& meter_;
+  mutable VolumeFilter waiting_volumes_{cluster_, [](const VolumeEntry& volume) {
+                                          return !volume.observation.report.needed_nodes.empty();
+                                        }};
   std::map<NodeId, ResetBackoff> backoffs_;
   std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.
   std::set<NodeId> restarting_nodes_;

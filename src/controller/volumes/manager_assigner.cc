@@ -75,13 +75,29 @@ std::string_view ManagerAssigner::AdmitHandover(const VolumeEntry& volume, NodeI
   if (!planner_.ShouldBePowered(volume.epoch.manager)) {
     return "the previous node is powering off";
   }
+  if (CountRemainingHandovers() == 0) {
+    queued_handovers_.insert(volume.id());
+    return {};
+  }
+  ++window_handover_count_;
+  return "the policy prefers this node";
+}
+
+uint32_t ManagerAssigner::CountRemainingHandovers() {
   if (environment_.GetTime() >= handover_window_end_) {
     handover_window_end_ = environment_.GetTime() + 1s;
     window_handover_count_ = 0;
   }
-  if (window_handover_count_ >= environment_.config().controller.handovers_per_second) return {};
-  ++window_handover_count_;
-  return "the policy prefers this node";
+  const uint32_t limit = environment_.config().controller.handovers_per_second;
+  return limit - std::min(limit, window_handover_count_);
+}
+
+void ManagerAssigner::ResumeHandovers() {
+  if (queued_handovers_.empty()) return;
+  for (uint32_t count = CountRemainingHandovers(); count > 0 && !queued_handovers_.empty();
+       --count) {
+    pending_volumes_.insert(queued_handovers_.extract(queued_handovers_.begin()).value());
+  }
 }
 
 bool ManagerAssigner::IsHandoverPremature(const VolumeEntry& volume,
@@ -124,22 +140,28 @@ size_t ManagerAssigner::CountRecoveries() {
   return recoveries_.size();
 }
 
-// The failure or restart of a node, and a broken link, change no volume.
+// The failure, restart or planned power-off of a node, and a broken link, change no volume.
 void ManagerAssigner::UpdatePendingVolumes() {
-  std::vector<std::pair<bool, BootId>> boots;
-  boots.reserve(cluster_.nodes().size());
+  ResumeHandovers();
+  decltype(host_states_) states;
+  states.reserve(cluster_.nodes().size());
   for (const auto& [id, node] : cluster_.nodes()) {
-    boots.emplace_back(node.is_running() || node.manager_count == 0,
-                       node.manager_count == 0 ? 0 : node.record().boot_id);
+    states.push_back(
+        node.manager_count == 0
+            ? std::tuple(true, true, BootId{})
+            : std::tuple(node.is_running(), planner_.ShouldBePowered(id), node.record().boot_id));
   }
   const bool has_link_reports = !links_.reports().empty();
   const bool are_routes_due =
       std::exchange(routed_plan_count_, planner_.plan_count()) != planner_.plan_count() &&
       (std::exchange(had_link_reports_, has_link_reports) || has_link_reports);
-  if (boots == running_boots_ && !are_routes_due) return;
-  running_boots_ = std::move(boots);
+  if (states == host_states_ && !are_routes_due) return;
+  host_states_ = std::move(states);
   for (const auto& [id, volume] : cluster_.volumes()) {
-    if (are_routes_due || !cluster_.HasRunningManager(volume)) pending_volumes_.insert(id);
+    if (are_routes_due || !cluster_.HasRunningManager(volume) ||
+        !planner_.ShouldBePowered(volume.epoch.manager)) {
+      pending_volumes_.insert(pending_volumes_.end(), id);
+    }
   }
 }
 
@@ -149,7 +171,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
   const size_t slot_count = limit - std::min(limit, CountRecoveries());
   // Small rounds would give each node only a few volumes at a time.
   const bool awaits_slots = slot_count < std::min(pending_volumes_.size(), (limit + 1) / 2);
-  has_deferred_assignments_ = awaits_slots;
+  has_deferred_assignments_ = awaits_slots || !queued_handovers_.empty();
   if (awaits_slots) return {};
   ManagerRouter router(cluster_, planner_, links_);
   Round round{router};
@@ -201,6 +223,7 @@ NodeId ManagerAssigner::SelectUnplannedManager(Round& round) const {
 }
 
 bool ManagerAssigner::SelectAssignment(const VolumeEntry& volume, Round& round) {
+  queued_handovers_.erase(volume.id());
   const VolumePlan* const plan = planner_.FindVolumePlan(volume.id());
   // The end of the adoption, and the first plan, each change the volume.
   if (!volume.record().adopted_homes.empty() || plan == nullptr) return false;
@@ -227,7 +250,7 @@ bool ManagerAssigner::SelectAssignment(const VolumeEntry& volume, Round& round) 
                                               : FindFailoverCause(volume);
   const bool is_failover = !failover_cause.empty();
   const std::string_view cause = is_failover ? failover_cause : AdmitHandover(volume, target_id);
-  if (cause.empty()) return true;
+  if (cause.empty()) return !queued_handovers_.contains(volume.id());
   round.assignments.push_back(
       {.epoch = {volume.id(), volume.epoch.epoch + 1, target_id, target->record().boot_id,
                  target->record().address, GetOpenStreams(volume)},

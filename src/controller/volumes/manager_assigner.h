@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "controller/election/leader_store.h"
@@ -66,11 +67,13 @@ class ManagerAssigner {
   bool WouldHandoverStallWrites(const VolumeEntry& volume) const;
   size_t CountRecoveries();
   void UpdatePendingVolumes();
+  uint32_t CountRemainingHandovers();
+  void ResumeHandovers();
   std::vector<Assignment> SelectAssignments();
   bool IsManagerHealthy(const VolumeEntry& volume) const;
   bool IsPlanLate(const VolumeEntry& volume) const;
   NodeId SelectUnplannedManager(Round& round) const;
-  // Returns false if the volume has the manager that it should have.
+  // Returns false if the volume has the manager that it should have, or joins `queued_handovers_`.
   bool SelectAssignment(const VolumeEntry& volume, Round& round);
   Task<> CommitAssignments(std::vector<Assignment> assignments);
   // Shortens `assignments` to those that fit into the transaction.
@@ -86,9 +89,11 @@ class ManagerAssigner {
   const Planner& planner_;
   const PowerLimits& limits_;
   const LinkTable& links_;
-  // Includes every volume that needs a new epoch.
+  // With `queued_handovers_`, includes every volume that needs a new epoch.
   VolumeIdSet& pending_volumes_ = cluster_.SubscribeToVolumes(VolumeChange::kPlan);
-  std::vector<std::pair<bool, BootId>> running_boots_;  // Of each node, at the previous call.
+  VolumeIdSet queued_handovers_;  // They wait only for controller.handovers_per_second.
+  // For each node with managers at the previous call: is it running, planned on, and in which boot.
+  std::vector<std::tuple<bool, bool, BootId>> host_states_;
   bool had_link_reports_ = false;
   uint64_t routed_plan_count_ = 0;
   std::map<VolumeId, AssignmentHistory> recent_assignments_;

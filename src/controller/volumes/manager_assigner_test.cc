@@ -101,6 +101,16 @@ TEST_F(ManagerAssignerTest, HandoversAreRateLimited) {
   EXPECT_TRUE(GetServer(1).reports.empty());
 }
 
+TEST_F(ManagerAssignerTest, PlannedPowerOffEndsTheWaitOfQueuedHandovers) {
+  config.controller.handovers_per_second = 1;
+  script.preferred_manager = 4;
+  for (int index = 0; index < 20; ++index) CreateVolume(fmt::format("v{}", index));
+  script.preferred_manager = 2;
+  ASSERT_TRUE(world.RunUntil([&] { return !GetServer(2).reports.empty(); }, 6s));
+  script.off_nodes = {4};
+  EXPECT_TRUE(world.RunUntil([&] { return GetServer(2).reports.size() == 20; }, 8s));
+}
+
 TEST_F(ManagerAssignerTest, NodeThatKeepsFailingRegainsNoManager) {
   const VolumeId volume = CreateVolume();
   for (int count = 0; count < 10; ++count) {

@@ -83,18 +83,20 @@ NodeId ManagerRouter::SelectManager(const VolumeEntry& volume, NodeId planned_no
   const auto is_on = [](const NodeEntry* node) {
     return node != nullptr && node->power_state() == NodePowerState::kOn && node->is_known_to_peers;
   };
+  const Gateways gateways = ListGateways(volume);
   for (const NodeId id : {planned_node, volume.epoch.manager}) {
     const NodeEntry* const node = cluster_.FindNode(id);
-    if (is_on(node) && !IsSuspected(volume, *node) &&
-        CountUnreachableDependencies(volume, id) == 0) {
+    if (is_on(node) && !IsSuspected(volume, *node, gateways) &&
+        CountUnreachableDependencies(volume, id, gateways) == 0) {
       return id;
     }
   }
   std::optional<std::tuple<size_t, bool, bool, bool, uint32_t, NodeId>> best;
   for (const auto& [id, node] : cluster_.nodes()) {
     if (!is_on(&node)) continue;
-    const std::tuple cost(CountUnreachableDependencies(volume, id), IsSuspected(volume, node),
-                          id != volume.epoch.manager, !planner_.ShouldBePowered(id),
+    const std::tuple cost(CountUnreachableDependencies(volume, id, gateways),
+                          IsSuspected(volume, node, gateways), id != volume.epoch.manager,
+                          !planner_.ShouldBePowered(id),
                           node.manager_count + added_manager_counts_[id], id);
     if (!best || cost < *best) best = cost;
   }
@@ -104,10 +106,18 @@ NodeId ManagerRouter::SelectManager(const VolumeEntry& volume, NodeId planned_no
   return selected;
 }
 
-size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, NodeId node) const {
-  size_t count = std::ranges::count_if(gateways_, [&](const Gateway& gateway) {
-    return gateway.report.unreachable_nodes.contains(node) &&
-           gateway.report.volumes.contains(volume.id());
+ManagerRouter::Gateways ManagerRouter::ListGateways(const VolumeEntry& volume) const {
+  Gateways gateways;
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.report.volumes.contains(volume.id())) gateways.push_back(&gateway);
+  }
+  return gateways;
+}
+
+size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, NodeId node,
+                                                   const Gateways& gateways) const {
+  size_t count = std::ranges::count_if(gateways, [&](const Gateway* gateway) {
+    return gateway->report.unreachable_nodes.contains(node);
   });
   count *= kGatewayWeight;
   // Without one of the others, no gateway is served.
@@ -142,12 +152,12 @@ size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, No
 }
 
 // A gateway reports the other nodes of a rack only a few seconds after the first.
-bool ManagerRouter::IsSuspected(const VolumeEntry& volume, const NodeEntry& node) const {
+bool ManagerRouter::IsSuspected(const VolumeEntry& volume, const NodeEntry& node,
+                                const Gateways& gateways) const {
   if (node.id() == volume.epoch.manager) return false;
   return node.observation.is_partitioned ||
-         std::ranges::any_of(gateways_, [&](const Gateway& gateway) {
-           return gateway.suspected_domains.contains(cluster_.domains().GetDomain(node.id())) &&
-                  gateway.report.volumes.contains(volume.id());
+         std::ranges::any_of(gateways, [&](const Gateway* gateway) {
+           return gateway->suspected_domains.contains(cluster_.domains().GetDomain(node.id()));
          });
 }
 

@@ -18,7 +18,9 @@ class ManagerRouter {
   NodeId SelectManager(const VolumeEntry& volume, NodeId planned_node);
   // Returns the weighted count of what a manager on `node` would need and could not reach:
   // gateways, the metadata store, a log pair, the homes of a run and the members of a stream.
-  size_t CountUnreachableDependencies(const VolumeEntry& volume, NodeId node) const;
+  size_t CountUnreachableDependencies(const VolumeEntry& volume, NodeId node) const {
+    return CountUnreachableDependencies(volume, node, ListGateways(volume));
+  }
 
  private:
   struct Gateway {
@@ -26,7 +28,14 @@ class ManagerRouter {
     std::set<FailureDomain> suspected_domains;
   };
 
-  bool IsSuspected(const VolumeEntry& volume, const NodeEntry& node) const;
+  using Gateways = std::vector<const Gateway*>;
+
+  // Returns those that have had `volume` open.
+  Gateways ListGateways(const VolumeEntry& volume) const;
+  size_t CountUnreachableDependencies(const VolumeEntry& volume, NodeId node,
+                                      const Gateways& gateways) const;
+  bool IsSuspected(const VolumeEntry& volume, const NodeEntry& node,
+                   const Gateways& gateways) const;
 
   const ClusterState& cluster_;
   const Planner& planner_;

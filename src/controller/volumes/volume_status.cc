@@ -340,11 +340,12 @@ bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
   const auto is_remote_copy = [&](const HomeRecord& home) {
     return !is_local(home) && IsIntact(cluster, home);
   };
-  return std::ranges::any_of(cluster.volumes(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.observation.state.runs, [&](const RunState& run) {
-      return std::ranges::any_of(run.homes, is_local) &&
-             std::ranges::none_of(run.homes, is_remote_copy);
-    });
+  return std::ranges::any_of(cluster.GetNode(node).home_volumes, [&](VolumeId id) {
+    return std::ranges::any_of(cluster.FindVolume(id)->observation.state.runs,
+                               [&](const RunState& run) {
+                                 return std::ranges::any_of(run.homes, is_local) &&
+                                        std::ranges::none_of(run.homes, is_remote_copy);
+                               });
   });
 }
 

@@ -118,11 +118,12 @@ WorkerPool& EventLoop::GetResolverPool() {
   return *resolver_pool_;
 }
 
-WorkerPool* EventLoop::GetHandshakePool() {
-  if (!handshake_pool_ && handshake_thread_count_ > 0) {
-    handshake_pool_ = std::make_unique<WorkerPool>(*this, handshake_thread_count_);
+WorkerPool* EventLoop::GetHandshakePool(bool is_server) {
+  std::unique_ptr<WorkerPool>& pool = is_server ? server_handshake_pool_ : client_handshake_pool_;
+  if (!pool && handshake_thread_count_ > 0) {
+    pool = std::make_unique<WorkerPool>(*this, handshake_thread_count_);
   }
-  return handshake_pool_.get();
+  return pool.get();
 }
 
 }  // namespace spindown

@@ -51,8 +51,9 @@ class EventLoop {
   // A TLS handshake takes milliseconds of CPU time, and a new leader meets one for each node and
   // BMC at once. With the default of 0 threads, handshakes run on the loop.
   void set_handshake_thread_count(uint32_t count) { handshake_thread_count_ = count; }
-  // Null without such threads. The first call starts them.
-  WorkerPool* GetHandshakePool();
+  // Null without such threads. The first call starts them. Each side has its own threads, so that a
+  // burst of clients does not make this process's own peers seem unreachable.
+  WorkerPool* GetHandshakePool(bool is_server);
 
  private:
   class Reactor;
@@ -65,7 +66,8 @@ class EventLoop {
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<WorkerPool> resolver_pool_;
   uint32_t handshake_thread_count_ = 0;
-  std::unique_ptr<WorkerPool> handshake_pool_;
+  std::unique_ptr<WorkerPool> client_handshake_pool_;
+  std::unique_ptr<WorkerPool> server_handshake_pool_;
   WaitQueue end_of_iteration_;
   std::optional<uid_t> cluster_owner_;
 };

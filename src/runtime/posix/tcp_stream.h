@@ -54,7 +54,8 @@ class TcpStream final : public ByteStream, private Timer {
 
   size_t TakeBufferedInput(std::span<char> destination);
   Task<> WriteQueuedData();
-  Task<Result<>> RunHandshake(TlsSession session);
+  // Runs on the loop if `workers` is null.
+  Task<Result<>> RunHandshake(TlsSession session, WorkerPool* workers);
 
   EventLoop& loop_;
   FileDescriptor socket_;  // Invalid once `status_` is an error.

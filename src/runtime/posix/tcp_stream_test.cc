@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <semaphore>
+
 #include "runtime/posix/testing/fixtures.h"
+#include "runtime/posix/worker_pool.h"
 
 namespace spindown {
 namespace {
@@ -164,6 +167,23 @@ TEST_F(TlsStreamTest, CancelledHandshakeOnAWorkerClosesTheConnection) {
   streams.client.reset();
 
   EXPECT_TRUE(HasError(ReadAtServer(kMiB), ErrorCode::kUnavailable));
+}
+
+TEST_F(TlsStreamTest, OutgoingHandshakeDoesNotWaitForIncomingOnes) {
+  loop.set_handshake_thread_count(1);
+  std::binary_semaphore release(0);
+  const auto incoming_step = loop.GetHandshakePool(/*is_server=*/true)->Call([&] {
+    return release.try_acquire_for(1min);
+  });
+  const auto connect_client = [&]() -> Task<> {
+    client_status = co_await streams.client->ConnectTls(TlsContext::Load(server_files).value());
+  };
+  TaskScope scope;
+  scope.Spawn(connect_client());
+  EXPECT_EQ(ReadAtServer(1).value(), "\x16");  // The type of a handshake record.
+  release.release();
+  const auto await_step = [&]() -> Task<bool> { co_return co_await incoming_step; };
+  EXPECT_TRUE(loop.Run(await_step()));
 }
 
 TEST_F(TlsStreamTest, InputSurvivesSendError) {
