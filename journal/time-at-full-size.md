@@ -139,3 +139,25 @@ That size has never run, and one host cannot hold 1,000 nodes with 100,000 attac
 
 1. Do the creation, the attachment, a machine's loss, a leader change, a shed and a cold start complete without an unprovoked election or failover?
 2. Which figure misses its target by the most, and which process or thread is busy then?
+
+One run of a development build, with 20 nodes on each machine. The creation took so long that 415 servers were off and many volumes asleep when the clients attached.
+**No request failed, and no read was stale.** The network was better than before: 2.1 ms at p50 and 12 ms at p99.
+
+| | Measured | Target | What was busy, or what waited |
+| --- | --- | --- | --- |
+| Creations/s | 187 | 100 | The leader's thread |
+| All clients attach and write; 50%, 90%, all | 24, 31, 32 s | 200 s | Each gateway's one thread for TLS handshakes |
+| Failovers without a fault | **3,531** | 0 | A gateway's handshakes with nodes queued behind those of its 2,040 clients, so it reported 43 broken links. Routing around them stalled the leader for 8 s. |
+| A machine with 20 nodes is lost | 1,948 failovers in about 15 s | 5 s | Reads whose second home was off waited up to 108 s |
+| Leader failover | 50 s | 10 s | The new leader decoded complete reports repeatedly |
+| Shed | Not met after 89 s | 30 s | 68% of the leader's time went to a scan of all volumes for each failed node. It stalled for over 1 s at a time, and took itself for isolated. |
+| `status` | 1.5 to 7 s | 0.5 s | |
+| The leader; etcd | 1.1 cores and 2.3 GiB; 2.7 to 6 cores | 1, 1 GiB; 2 | Every round of assignments visited each handover that waited for the rate limit |
+| Cold start | 43% served after 280 s | 180 s | etcd verified its 890 MB for 118 s. The saturated leader then assigned 230 managers a second. |
+| Read and write p50, over the limit, from second 240 | 1.4; 1.6 | | |
+| Their p99, from the scheduled time | 1.3; 1.8 to 1.9 | | |
+
+The last two rows support the explanation of the earlier tails: on a network without the long delays, the clients' queues vanish and the ratios are under 2.
+
+Outgoing handshakes now have their own thread. The scans use the volumes of the failed node, the router considers only a volume's own gateways, and rate-limited
+handovers wait in a queue.
