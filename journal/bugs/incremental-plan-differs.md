@@ -1,12 +1,16 @@
-# An incremental plan differs from the full one
+# The policy's copy lacked homes that awaited their verification
 
-**Finder.** The fault simulation, in 8 of 70,000 new seeds: 120011142, 123002284, 123002564, 123011066, 124004062, 124007667, 124019374 and 124029689.
+**Finder.** The fault simulation, in 8 of 70,000 new seeds at `618792e`: 120011142, 123002284, 123002564, 123011066, 124004062, 124007667, 124019374 and 124029689.
 
-**Symptom.** Within the first minute, the incremental plan and its reference differ for one node, or in the roles. Plans decide energy and speed, not safety, and
-a full plan follows within 30 s. Only clusters of over 1,024 volumes plan incrementally; the simulation lowers that threshold.
+**Symptom.** A plan and its reference differed for one node, or in the roles. Under a hard cap, no exchange was planned for a server whose homes awaited their
+verification after an unplanned boot, so those runs kept one copy for longer.
 
-**Cause.** Not established. Probably a sum over the volumes misses a change of one of its inputs.
+**Cause.** Not the totals, as I had guessed: all these plans were full ones, under a cap, so a cluster of any size was affected. The policy's copy of a volume omits
+homes that are placed, complete and verified, and `HasOnlyPlacedHomes` took a home without a stored watermark for verified. The leader's watermarks lag, and
+`FindUnverifiedNodes` lets the manager's report override them, but it found no home to look up. The reference has all homes.
 
-**Fix.** Open; none was tried.
+**Fix.** The copy keeps the homes while the report lists an unverified disk. That changes no execution before the difference, and all eight seeds pass.
 
-**Test.** `test_seed_of_a_known_issue_passes` is expected to fail.
+**Cost.** One comparison for each home disk of a copied report.
+
+**Test.** `PlannerTest.PolicySeesTheHomesOfAVolumeThatReportsAnUnverifiedDisk`.

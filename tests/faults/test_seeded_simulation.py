@@ -69,7 +69,6 @@ def mark_known_issue(name):
 @pytest.mark.parametrize(
     "seed, message",
     [
-        pytest.param(120011142, "plan:", marks=mark_known_issue("incremental-plan-differs")),
         pytest.param(
             120020022, "P3: the controller forced", marks=mark_known_issue("power-limits")
         ),

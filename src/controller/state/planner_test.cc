@@ -48,5 +48,23 @@ TEST_F(PlannerTest, LeaderIsReplacedDuringAPlan) {
   EXPECT_EQ(GetEpoch(volume).epoch, 1);
 }
 
+TEST_F(PlannerTest, PolicySeesTheHomesOfAVolumeThatReportsAnUnverifiedDisk) {
+  const VolumeId volume = CreateVolume();
+  GetServer(2).power().Reset(ResetType::kForceOff);
+  NodeRecord record = PeekRecord<NodeRecord>(metadata, 2).record;
+  record.unplanned_boot_id = record.boot_id + 1;
+  PutRecord(metadata, record);
+  GetServer(2).power().PowerOnImmediately();
+  const auto count_observed_runs = [&] {
+    world.RunFor(10s);
+    return script.observed_run_counts.at(volume);
+  };
+  // No stored home has a watermark.
+  ASSERT_EQ(count_observed_runs(), 0);
+  GetServer(1).reports.at(volume).home_disks = {
+      {.disk = {2, 0}, .verified_boot_id = record.boot_id}};
+  EXPECT_EQ(count_observed_runs(), 1);
+}
+
 }  // namespace
 }  // namespace spindown

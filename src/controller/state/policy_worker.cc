@@ -30,6 +30,14 @@ std::pair<BootId, uint32_t> GetHomeConditions(const NodeRecord& node) {
   return {node.unplanned_boot_id, destroyed_count};
 }
 
+// The stored watermarks lag, so a home without one can have data that its manager must verify.
+bool ReportsUnverifiedHome(const ClusterState& cluster, const VolumeReport& report) {
+  return std::ranges::any_of(report.home_disks, [&](const HomeDiskReport& disk) {
+    const NodeEntry* const node = cluster.FindNode(disk.disk.node);
+    return node != nullptr && disk.verified_boot_id < node->record().unplanned_boot_id;
+  });
+}
+
 // True if the homes are those of the placement, and all are complete and verified. A policy assumes
 // just that of the runs that a VolumeState lacks.
 bool HasOnlyPlacedHomes(const ClusterState& cluster, const VolumeObservation& volume) {
@@ -45,7 +53,8 @@ bool HasOnlyPlacedHomes(const ClusterState& cluster, const VolumeObservation& vo
                      home->watermark == Version());
            });
   };
-  return std::ranges::equal(volume.state.runs, volume.record.runs, is_placed);
+  return std::ranges::equal(volume.state.runs, volume.record.runs, is_placed) &&
+         !ReportsUnverifiedHome(cluster, volume.report);
 }
 
 // The homes take a quarter of the leader's memory, and few volumes need a second copy of them.
@@ -118,6 +127,8 @@ void PolicyWorker::CopyVolume(VolumeId id) {
     CopyState(cluster_, volume->observation, target.state);
     const bool has_same_layout = !has_new_record && !had_runs && target.state.runs.empty();
     ++(has_same_layout ? target.stream_change_count : target.change_count);
+  } else if (target.state.runs.empty() && ReportsUnverifiedHome(cluster_, report)) {
+    CopyState(cluster_, volume->observation, target.state);
   }
   target.manager = manager;
   std::vector<HomeReport> homes = std::exchange(report.homes, {});

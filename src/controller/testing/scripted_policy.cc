@@ -7,6 +7,7 @@ namespace spindown {
 const PowerPlan& ScriptedPolicy::UpdatePlan(const ClusterObservation& cluster) {
   for (const auto& [id, volume] : cluster.volumes) {
     script_.observed_needed_nodes[id] = volume.report.needed_nodes;
+    script_.observed_run_counts[id] = volume.state.runs.size();
   }
   return plan_ = MakePlan(cluster, cluster.cap);
 }

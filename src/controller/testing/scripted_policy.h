@@ -21,6 +21,7 @@ struct PolicyScript {
   std::map<VolumeId, std::string> histories;
   // The VolumeReport::needed_nodes that the last plan has observed.
   std::map<VolumeId, std::vector<NodeId>> observed_needed_nodes;
+  std::map<VolumeId, size_t> observed_run_counts;  // Likewise, of the VolumeState.
 };
 
 // Places every run on disk 0 of n01 and n02.
