@@ -15,27 +15,6 @@ constexpr uint64_t kRefreshPeriodCount = 12;
 // Up to this many volumes, new activity accompanies any report.
 constexpr size_t kMaxEventActivityCount = 16;
 
-// Moves what changes with each request from `report` to the result. Neither has the ages.
-VolumeReport ExtractActivity(VolumeReport& report) {
-  VolumeReport activity;
-  const auto move_fields = [](auto& source, auto& target, auto... members) {
-    (std::swap(source.*members, target.*members), ...);
-  };
-  move_fields(report, activity, &VolumeReport::counters, &VolumeReport::offloaded_bytes,
-              &VolumeReport::backlog_fraction, &VolumeReport::last_wake_reason,
-              &VolumeReport::read_latency_counts, &VolumeReport::open_streams,
-              &VolumeReport::run_read_counts, &VolumeReport::allocated_size);
-  move_fields(report.snapshots, activity.snapshots, &SnapshotReport::used_size);
-  for (HomeDiskReport& disk : report.home_disks) {
-    move_fields(disk, activity.home_disks.emplace_back(), &HomeDiskReport::pending_bytes);
-    disk.pending_age = {};
-  }
-  for (StreamCopies& stream : report.stream_copies) {
-    move_fields(stream, activity.stream_copies.emplace_back(), &StreamCopies::record_count);
-  }
-  return activity;
-}
-
 // Each step is a bijection of `hash`, so a change of one number always changes the result.
 template <typename T>
 void AddToHash(const T& value, uint64_t& hash) {
@@ -54,11 +33,54 @@ void AddToHash(const T& value, uint64_t& hash) {
   }
 }
 
-uint64_t HashReport(const VolumeReport& report) {
-  uint64_t hash = 1;
-  AddToHash(report, hash);
-  return hash;
+// Hashes each field of `value` into `activity_hash` if it is one of `activity_fields`, and
+// otherwise calls hash_rest(field).
+template <typename T, typename Visitor, typename... Fields>
+void SplitFields(const T& value, uint64_t& activity_hash, Visitor hash_rest,
+                 const Fields&... activity_fields) {
+  boost::pfr::for_each_field(value, [&](const auto& field) {
+    if (((static_cast<const void*>(&field) == &activity_fields) || ...)) {
+      AddToHash(field, activity_hash);
+    } else {
+      hash_rest(field);
+    }
+  });
 }
+
+// The activity is what changes with each request. Neither hash has the ages.
+struct ReportHashes {
+  uint64_t activity = 1;
+  uint64_t rest = 1;
+
+  explicit ReportHashes(const VolumeReport& report) {
+    SplitFields(
+        report, activity, [&](const auto& field) { Add(field); }, report.counters,
+        report.offloaded_bytes, report.backlog_fraction, report.last_wake_reason,
+        report.read_latency_counts, report.open_streams, report.run_read_counts,
+        report.allocated_size);
+  }
+
+  template <typename T>
+  void Add(const T& field) {
+    const auto add_to_rest = [&](const auto& part) { AddToHash(part, rest); };
+    if constexpr (std::same_as<T, SnapshotReport>) {
+      SplitFields(field, activity, add_to_rest, field.used_size);
+    } else if constexpr (std::same_as<T, std::vector<HomeDiskReport>>) {
+      add_to_rest(field.size());
+      for (HomeDiskReport disk : field) {
+        disk.pending_age = {};
+        SplitFields(disk, activity, add_to_rest, disk.pending_bytes);
+      }
+    } else if constexpr (std::same_as<T, std::vector<StreamCopies>>) {
+      add_to_rest(field.size());
+      for (const StreamCopies& stream : field) {
+        SplitFields(stream, activity, add_to_rest, stream.record_count);
+      }
+    } else {
+      add_to_rest(field);
+    }
+  }
+};
 
 bool HasPendingAge(const VolumeReport& report) {
   return std::ranges::any_of(report.home_disks,
@@ -89,23 +111,29 @@ void ReportFilter::FilterReport(NodeReport& report, ReportScope scope) {
   report.sequence = ++sequence_;
   report.base_sequence = acknowledged_sequence_;
   if (is_periodic) ++periodic_report_count_;
-  std::map<VolumeId, ReportedVolume> previous = std::exchange(volumes_, {});
-  for (VolumeReport& volume : std::exchange(report.volumes, {})) {
-    ReportedVolume& reported = volumes_[volume.volume] = previous[volume.volume];
+  size_t count = 0;
+  for (VolumeReport& volume : report.volumes) {
+    ReportedVolume& reported = volumes_[volume.volume];
+    reported.last_sequence = sequence_;
     const bool is_refresh_due = (volume.volume + periodic_report_count_) % kRefreshPeriodCount == 0;
-    VolumeReport rest = volume;
-    const bool has_new_activity = UpdatePart(
-        HashReport(ExtractActivity(rest)), is_periodic && HasPendingAge(volume), reported.activity);
-    if (UpdatePart(HashReport(rest), is_periodic && is_refresh_due, reported.rest)) {
-      report.volumes.push_back(std::move(volume));
-    } else if (has_new_activity) {
+    const ReportHashes hashes(volume);
+    const bool has_new_activity =
+        UpdatePart(hashes.activity, is_periodic && HasPendingAge(volume), reported.activity);
+    if (!UpdatePart(hashes.rest, is_periodic && is_refresh_due, reported.rest)) {
+      if (!has_new_activity) {
+        report.unchanged_volumes.push_back(volume.volume);
+        continue;
+      }
       volume.has_only_activity = true;
       volume.homes.clear();
-      report.volumes.push_back(std::move(volume));
-    } else {
-      report.unchanged_volumes.push_back(volume.volume);
+    }
+    if (VolumeReport& target = report.volumes[count++]; &target != &volume) {
+      target = std::move(volume);
     }
   }
+  report.volumes.resize(count);
+  std::erase_if(volumes_,
+                [&](const auto& entry) { return entry.second.last_sequence != sequence_; });
   if (scope == ReportScope::kEvents) DeferActivity(report);
 }
 

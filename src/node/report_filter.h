@@ -35,6 +35,7 @@ class ReportFilter {
   struct ReportedVolume {
     ReportedPart activity;
     ReportedPart rest;
+    uint64_t last_sequence = 0;  // Of the last report that had the volume.
   };
 
   void DeferActivity(NodeReport& report);

@@ -111,7 +111,7 @@ struct ObservedVolume {
   bool has_regular_homes = false;
   uint64_t size = 0;
   absl::InlinedVector<ServingDisk, 4> serving_disks;  // In the order of their first groups.
-  absl::InlinedVector<DiskId, 4> stream_disks;
+  absl::InlinedVector<DiskId, 4> stream_disks;        // Sorted.
 
   // A summary of the rest of the observation.
   NodeId manager = 0;

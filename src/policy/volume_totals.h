@@ -22,14 +22,21 @@ class VolumeTotals {
   // What one volume adds. Writing a new key invalidates references.
   class Terms {
    public:
+    // Takes constant time while the keys do not descend.
     Value& operator[](Key key) {
-      const auto found = std::ranges::find(entries_, key, &std::pair<Key, Value>::first);
-      return (found == entries_.end() ? entries_.emplace_back(key, Value()) : *found).second;
+      if (entries_.empty() || max_key_ < key) {
+        max_key_ = key;
+        return entries_.emplace_back(key, Value()).second;
+      }
+      const auto found =
+          std::ranges::find(entries_.rbegin(), entries_.rend(), key, &std::pair<Key, Value>::first);
+      return (found == entries_.rend() ? entries_.emplace_back(key, Value()) : *found).second;
     }
 
    private:
     friend VolumeTotals;
     std::vector<std::pair<Key, Value>> entries_;
+    Key max_key_{};
   };
 
   // Calls add_terms(volume, terms) for each volume of a full plan, and otherwise for

@@ -37,6 +37,11 @@ Result<> CheckBmcIdentity(const ClusterState& cluster, const NodeEntry& node,
                        record.bmc_url);
     }
   }
+  // Otherwise a round of polls would take time in proportion to the square of the node count.
+  if (node.reading && node.reading->system_uuid == uuid &&
+      node.identity_change_count == cluster.identity_change_count()) {
+    return {};
+  }
   for (const auto& [id, other] : cluster.observation().nodes) {
     if (id == node.id() || other.record.is_removed) continue;
     if ((!uuid.empty() && other.record.system_uuid == uuid) ||

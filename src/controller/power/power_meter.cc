@@ -181,6 +181,7 @@ void PowerMeter::StoreReading(NodeEntry& node, Result<BmcReading> reading, TimeP
     cluster_.changed().Set();
     return;
   }
+  node.identity_change_count = cluster_.identity_change_count();
   node.bmc_error = reading->has_watts ? "" : "the BMC reports no watts";
   if (reading->has_watts && reading->power_state == BmcPowerState::kOn) {
     node.last_powered_watts = reading->watts;

@@ -47,6 +47,8 @@ struct NodeEntry {
 
   std::optional<BmcReading> reading;  // Set only while the BMC's identity is accepted.
   TimePoint reading_time;             // When `reading` was requested.
+  // ClusterState::identity_change_count when `reading` was accepted.
+  uint64_t identity_change_count = 0;
   bool is_bmc_silent = false;
   // The boot after which the BMC confirmed, in any term, that the server is off.
   std::optional<BootId> confirmed_off_boot_id;
@@ -158,6 +160,8 @@ class ClusterState {
     SPINDOWN_CHECK(FindNode(id) != nullptr);
     return *nodes_by_id_[id];
   }
+  // Incremented when a node is added or removed, or gets another BMC URL or system UUID.
+  uint64_t identity_change_count() const { return identity_change_count_; }
   // Returns kOff for an unknown disk.
   DiskState GetDiskState(DiskId disk) const;
   // False if the disk has failed or its node is not running.
@@ -235,6 +239,7 @@ class ClusterState {
   ClusterObservation observation_;
   std::map<NodeId, NodeEntry> nodes_;
   std::vector<NodeEntry*> nodes_by_id_;  // A status looks up the node of every home.
+  uint64_t identity_change_count_ = 0;
   FailureDomainMap domains_;
   std::map<VolumeId, VolumeEntry> volumes_;
   absl::flat_hash_map<VolumeId, VolumeEntry*> volumes_by_id_;  // Never iterated.

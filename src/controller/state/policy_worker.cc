@@ -1,10 +1,16 @@
 #include "controller/state/policy_worker.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include "base/prefetch_elements.h"
 #include "controller/state/time_slicer.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
+
+constexpr size_t kBatchSize = 8;
+static_assert(TimeSlicer::kSliceSize % kBatchSize == 0);
 
 // Copies every member of `source` except its maps.
 void CopyClusterFields(ClusterObservation& source, ClusterObservation& target) {
@@ -82,13 +88,17 @@ Task<> PolicyWorker::UpdateObservation() {
   for (const auto& [id, node] : cluster_.nodes()) {
     context_->observation.nodes.try_emplace(id, node.observation);
   }
-  TimeSlicer slicer(clock_);
-  for (const VolumeId id : std::exchange(changes_, {})) {
-    CopyVolume(id);
-    if (slicer.ShouldYield()) co_await slicer.Yield();
+  const auto take_changes = [&] {
+    const VolumeIdSet ids = std::exchange(changes_, {});
+    return std::vector(ids.begin(), ids.end());
+  };
+  const std::vector<VolumeId> ids = take_changes();
+  for (size_t index = 0; index < ids.size(); index += kBatchSize) {
+    if (index > 0 && index % TimeSlicer::kSliceSize == 0) co_await TimeSlicer(clock_).Yield();
+    CopyVolumes(std::span(ids).subspan(index, std::min(kBatchSize, ids.size() - index)));
   }
   // The rest does not suspend, so the copy is the state of one instant.
-  for (const VolumeId id : std::exchange(changes_, {})) CopyVolume(id);
+  CopyVolumes(take_changes());
   ClusterObservation& current = cluster_.observation();
   current.time = model_clock_.GetTime();
   current.wall_time = model_clock_.GetWallTime();
@@ -107,28 +117,47 @@ void PolicyWorker::CopyNode(const NodeEntry& node) {
   target = node.observation;
 }
 
-void PolicyWorker::CopyVolume(VolumeId id) {
-  context_->unplanned_ids.insert(id);
-  VolumeEntry* const volume = cluster_.FindVolume(id);
-  if (volume == nullptr) {
-    context_->observation.volumes.erase(id);
-    copied_revisions_.erase(id);
-    return;
+// Each pass starts the loads that the next one needs, so that the cache misses overlap.
+void PolicyWorker::CopyVolumes(std::span<const VolumeId> ids) {
+  absl::InlinedVector<std::pair<VolumeEntry*, CopiedVolume*>, kBatchSize> volumes;
+  for (const VolumeId id : ids) {
+    context_->unplanned_ids.insert(context_->unplanned_ids.end(), id);
+    VolumeEntry* const volume = cluster_.FindVolume(id);
+    if (volume == nullptr) {
+      context_->observation.volumes.erase(id);
+      copied_volumes_.erase(id);
+      continue;
+    }
+    CopiedVolume& copied = copied_volumes_[id];
+    if (copied.copy == nullptr) copied.copy = &context_->observation.volumes[id];
+    __builtin_prefetch(volume);
+    PrefetchObject(copied.copy->report);
+    volumes.emplace_back(volume, &copied);
   }
+  for (const auto [volume, copied] : volumes) PrefetchObject(volume->observation.report);
+  for (const auto [volume, copied] : volumes) {
+    for (const VolumeReport* report : {&volume->observation.report, &copied->copy->report}) {
+      PrefetchElements(report->home_disks);
+      PrefetchElements(report->run_read_counts);
+    }
+  }
+  for (const auto [volume, copied] : volumes) CopyVolume(*volume, *copied);
+}
+
+void PolicyWorker::CopyVolume(VolumeEntry& volume, CopiedVolume& copied) {
   auto& [record, state, change_count, manager, report, command, manager_hold_end,
-         stream_change_count] = volume->observation;
-  VolumeObservation& target = context_->observation.volumes[id];
-  CopiedRevisions& copied = copied_revisions_[id];
+         stream_change_count] = volume.observation;
+  VolumeObservation& target = *copied.copy;
   if (std::exchange(copied.change_count, change_count) != change_count) {
     const bool has_new_record =
-        std::exchange(copied.record, volume->record_revision) != volume->record_revision;
+        std::exchange(copied.record_revision, volume.record_revision) != volume.record_revision;
     const bool had_runs = !target.state.runs.empty();
     if (has_new_record) target.record = record;
-    CopyState(cluster_, volume->observation, target.state);
+    CopyState(cluster_, volume.observation, target.state);
     const bool has_same_layout = !has_new_record && !had_runs && target.state.runs.empty();
     ++(has_same_layout ? target.stream_change_count : target.change_count);
   } else if (target.state.runs.empty() && ReportsUnverifiedHome(cluster_, report)) {
-    CopyState(cluster_, volume->observation, target.state);
+    CopyState(cluster_, volume.observation, target.state);
   }
   target.manager = manager;
   std::vector<HomeReport> homes = std::exchange(report.homes, {});

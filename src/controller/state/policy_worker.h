@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "controller/state/cluster_state.h"
 #include "policy/power_policy.h"
@@ -53,15 +56,17 @@ class PolicyWorker {
     co_await run_job_(std::move(call));
     promise.SetValue(std::move(**result));
   }
-  // Of the VolumeEntry from which a volume was last copied.
-  struct CopiedRevisions {
-    Revision record = 0;
+  // The revisions are those of the VolumeEntry from which `copy` was last updated.
+  struct CopiedVolume {
+    VolumeObservation* copy = nullptr;
+    Revision record_revision = 0;
     uint64_t change_count = 0;
   };
 
   Task<> UpdateObservation();
   void CopyNode(const NodeEntry& node);
-  void CopyVolume(VolumeId id);
+  void CopyVolumes(std::span<const VolumeId> ids);
+  void CopyVolume(VolumeEntry& volume, CopiedVolume& copied);
 
   Clock& clock_;
   Clock& model_clock_;
@@ -69,7 +74,7 @@ class PolicyWorker {
   JobRunner run_job_;
   VolumeIdSet& changes_ = cluster_.SubscribeToVolumes(VolumeChange::kActivity);
   std::shared_ptr<Context> context_ = std::make_shared<Context>();
-  absl::flat_hash_map<VolumeId, CopiedRevisions> copied_revisions_;  // Never iterated.
+  absl::node_hash_map<VolumeId, CopiedVolume> copied_volumes_;  // Never iterated.
   Semaphore mutex_{1};
   TaskScope tasks_;
 };

@@ -39,6 +39,7 @@ Task<> SpaceAllocator::SetPlacer(std::unique_ptr<Placer> placer) {
   SPINDOWN_CHECK(reserved_ids_.empty());
   placer_.reset();
   changes_.clear();
+  node_update_count_.reset();
   placer->UpdateNodes(cluster_.observation(), plan_);
   TimeSlicer slicer(clock_);
   const auto& volumes = cluster_.observation().volumes;
@@ -53,11 +54,16 @@ Task<> SpaceAllocator::SetPlacer(std::unique_ptr<Placer> placer) {
 }
 
 void SpaceAllocator::UpdateVolumes() {
+  node_update_count_.reset();
   if (placer_ != nullptr && !changes_.empty()) UpdatePlacer();
 }
 
 void SpaceAllocator::UpdatePlacer() {
-  placer_->UpdateNodes(cluster_.observation(), plan_);
+  // It visits every disk, and one plan can start hundreds of reservations.
+  const uint64_t change_count = cluster_.changed().set_count();
+  if (std::exchange(node_update_count_, change_count) != change_count) {
+    placer_->UpdateNodes(cluster_.observation(), plan_);
+  }
   for (const VolumeId id : std::exchange(changes_, {})) {
     if (reserved_ids_.contains(id)) continue;
     if (const VolumeEntry* const volume = cluster_.FindVolume(id)) {

@@ -42,7 +42,8 @@ class SpaceAllocator {
 
   // Fills `placer` in slices, and then uses it. Precedes the first Reservation, and excludes all.
   Task<> SetPlacer(std::unique_ptr<Placer> placer);
-  // Applies the changes of volumes now, so that the next Reservation has few left.
+  // Follows each plan. Applies the changes of volumes now, so that the next Reservation has few
+  // left.
   void UpdateVolumes();
   // Increases with each call of a RunPlacer.
   uint64_t placement_count() const { return placement_count_; }
@@ -59,6 +60,8 @@ class SpaceAllocator {
   std::unique_ptr<Placer> placer_;
   std::set<VolumeId> reserved_ids_;
   uint64_t placement_count_ = 0;
+  // Trigger::set_count of the cluster when the placer last got the nodes and the current plan.
+  std::optional<uint64_t> node_update_count_;
 };
 
 }  // namespace spindown

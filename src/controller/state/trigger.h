@@ -10,10 +10,12 @@ class Trigger {
  public:
   void Set() {
     is_set_ = true;
+    ++set_count_;
     queue_.NotifyAll();
     if (follower_ != nullptr) follower_->Set();
   }
   bool is_set() const { return is_set_; }
+  uint64_t set_count() const { return set_count_; }
   // Each later Set also sets `follower`, which lets a second task wait. Null ends that.
   void set_follower(Trigger* follower) { follower_ = follower; }
 
@@ -24,6 +26,7 @@ class Trigger {
 
  private:
   bool is_set_ = false;
+  uint64_t set_count_ = 0;
   Trigger* follower_ = nullptr;
   WaitQueue queue_;
 };

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "controller/state/time_slicer.h"
+#include "policy/tables.h"
 
 namespace spindown {
 namespace {
@@ -96,18 +97,31 @@ Task<Result<>> VolumeLedger::StartDay(int64_t day) {
 }
 
 Task<Result<>> VolumeLedger::AddAndSave(std::map<NodeId, std::vector<Energy>> disk_energies) {
+  DiskTable<Energy> byte_energies;
+  for (const auto& [id, disks] : disk_energies) {
+    const std::vector<DiskOccupancy>& occupancy = cluster_.GetNode(id).occupancy;
+    for (uint32_t index = 0; index < std::min(disks.size(), occupancy.size()); ++index) {
+      const auto size = static_cast<double>(occupancy[index].placed_bytes);
+      if (size > 0) byte_energies[{id, index}].Add(disks[index], 1 / size);
+    }
+  }
   TimeSlicer slicer(clock_);
   for (auto entry = cluster_.volumes().begin(); entry != cluster_.volumes().end();) {
     const VolumeId id = entry->first;
     const VolumeRecord& record = entry->second.record();
     if (names_[id].name != record.name) AddName(id, record.name);
     Energy& energy = accounts_[id];
-    for (const auto& [disk, share] : GetDiskShares(cluster_, record)) {
-      const std::vector<Energy>& disks = disk_energies[disk.node];
-      if (disk.index < disks.size()) energy.Add(disks[disk.index], share);
+    for (const RunPlacement& run : record.runs) {
+      for (const DiskId disk : run.disks) {
+        energy.Add(std::as_const(byte_energies)[disk], static_cast<double>(run.range.length));
+      }
     }
-    if (slicer.ShouldYield()) co_await slicer.Yield();
-    entry = cluster_.volumes().upper_bound(id);
+    if (slicer.ShouldYield()) {
+      co_await slicer.Yield();
+      entry = cluster_.volumes().upper_bound(id);
+    } else {
+      ++entry;
+    }
   }
   if (Result<> saved = co_await SaveNames(); !saved) co_return saved;
   co_return co_await SaveAccounts(day_, accounts_);

@@ -37,10 +37,11 @@ void MovePlanner::UpdateSpace(const ClusterObservation& cluster,
     if (counted.change_count == volume.change_count && !updates_all) continue;
     const VolumeRecord& record = volume.observation->record;
     space_.SetVolume(record, volume.layout);
-    counted = {volume.change_count, std::ranges::any_of(record.runs, [&](const RunPlacement& run) {
-                 return run.disks.size() < record.replica_count ||
-                        !model_.domains.SpansTwoDomains(run.disks, &DiskId::node);
-               })};
+    counted.change_count = volume.change_count;
+    counted.is_degraded = std::ranges::any_of(record.runs, [&](const RunPlacement& run) {
+      return run.disks.size() < record.replica_count ||
+             !model_.domains.SpansTwoDomains(run.disks, &DiskId::node);
+    });
   }
   if (volumes_.size() == model_.volumes.size()) return;
   volumes_.EraseIf([&](const auto& entry) {
@@ -50,17 +51,21 @@ void MovePlanner::UpdateSpace(const ClusterObservation& cluster,
   });
 }
 
-// A repair that is in progress may be reverted, unlike a move of the consolidation.
-bool MovePlanner::MayNeedRepair(const std::vector<DiskId>& lost_disks) const {
-  if (!lost_disks.empty() || std::ranges::any_of(model_.nodes, &NodeModel::is_evacuating)) {
-    return true;
-  }
+// A repair that is in progress may be reverted, unlike a move that consolidates or balances.
+bool MovePlanner::MayNeedRepair(const std::vector<DiskId>& lost_disks) {
+  const bool has_leaving_disks =
+      !lost_disks.empty() || std::ranges::any_of(model_.nodes, &NodeModel::is_evacuating);
   const std::vector<VolumeId> moving_volumes = consolidation_planner_.ListMovingVolumes();
-  return std::ranges::any_of(model_.volumes, [&](const auto& entry) {
-    return volumes_.at(entry.first).is_degraded ||
-           (!entry.second.has_regular_homes &&
-            !std::ranges::binary_search(moving_volumes, entry.first));
-  });
+  bool may_need_repair = has_leaving_disks;
+  for (const auto& [id, volume] : model_.volumes) {
+    Volume& counted = volumes_.at(id);
+    if (has_leaving_disks || counted.is_degraded || volume.has_regular_homes) {
+      counted.is_balancing = false;
+    }
+    may_need_repair |= counted.is_degraded || (!volume.has_regular_homes && !counted.is_balancing &&
+                                               !std::ranges::binary_search(moving_volumes, id));
+  }
+  return may_need_repair;
 }
 
 std::vector<HomeMove> MovePlanner::SelectMoves(const ClusterObservation& cluster,
@@ -92,7 +97,9 @@ void MovePlanner::BalanceLoad(std::vector<HomeMove>& moves) {
       PlanSpreadingMoves(model_, space_, consolidation_planner_.tiers(), load, moves);
   PlanMirrorMoves(model_, space_, load, moves);
   for (const HomeMove& move : moves) {
-    const VolumeRecord& record = model_.volumes.at(move.volume).observation->record;
+    const VolumeModel& volume = model_.volumes.at(move.volume);
+    volumes_.at(move.volume).is_balancing |= volume.has_regular_homes;
+    const VolumeRecord& record = volume.observation->record;
     AddToMigrationBatch(model_, std::span(record.runs[move.run_index].disks).subspan(1));
   }
   balanced_time_ = has_pending_overload ? std::nullopt : std::optional(model_.time);

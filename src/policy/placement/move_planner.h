@@ -22,10 +22,11 @@ class MovePlanner {
   struct Volume {
     std::optional<uint64_t> change_count;  // At which `space_` has counted it.
     bool is_degraded = false;              // A run lacks a home, or has all in one rack.
+    bool is_balancing = false;             // Its homes are irregular only through BalanceLoad.
   };
 
   void UpdateSpace(const ClusterObservation& cluster, const std::vector<DiskId>& lost_disks);
-  bool MayNeedRepair(const std::vector<DiskId>& lost_disks) const;
+  bool MayNeedRepair(const std::vector<DiskId>& lost_disks);
   std::vector<HomeMove> SelectMoves(const ClusterObservation& cluster,
                                     const std::vector<DiskId>& lost_disks);
   void BalanceLoad(std::vector<HomeMove>& moves);
