@@ -54,7 +54,9 @@ const CauseMeter::Totals& CauseMeter::Update() {
 
 Task<> CauseMeter::UpdatePeriodically() {
   for (;;) {
-    co_await cluster_.world().clock().SleepFor(kUpdateInterval);
+    // Each update uses the current plan, so it needs only a few for each plan.
+    co_await cluster_.world().clock().SleepFor(
+        std::max(kUpdateInterval, cluster_.config().controller.min_plan_interval / 3));
     Update();
   }
 }

@@ -1,21 +1,23 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "simulator/flow/flow_volume.h"
+#include "simulator/flow/thread_team.h"
 
 namespace spindown::flow {
 
 // The disks and volumes of all flow-level nodes. It must outlive those nodes.
 class FlowCluster {
  public:
-  // `config` and `clock` must outlive the cluster.
-  FlowCluster(const Config& config, uint32_t node_count, Clock& clock, uint64_t seed)
-      : context_(config, node_count, clock, seed), view_versions_(node_count + 1) {}
+  // `config` and `clock` must outlive the cluster. No result depends on `max_thread_count`.
+  FlowCluster(const Config& config, uint32_t node_count, Clock& clock, uint64_t seed,
+              size_t max_thread_count);
 
+  // See FlowContext. Above 1, it requires a step between any two plans.
+  void SetStreamStorePeriod(uint32_t step_count) { context_.stream_store_period = step_count; }
   // Call it before a node runs. `metadata` must outlive every later call.
   void SetMetadata(MemoryMetadataServer& metadata) { metadata_ = &metadata; }
 
@@ -29,17 +31,27 @@ class FlowCluster {
   // Notified after each step.
   WaitQueue& step_ended() { return step_ended_; }
 
-  // Advances every volume and disk over the `duration` that ends now. `run_volume` must call
-  // FlowVolume::RunStep once.
-  void RunStep(Duration duration, const std::function<void(VolumeId, FlowVolume&)>& run_volume);
+  // Advances every volume and disk over the `duration` that ends now. Several threads call
+  // `get_requests`.
+  void RunStep(Duration duration, uint32_t max_queue_depth,
+               absl::FunctionRef<RequestCounts(VolumeId)> get_requests);
   uint64_t SumScrubbedSizes() const;
 
  private:
+  // Calls `run_parallel_phase` for every volume, and then `run_serial_phase` for those for which it
+  // has returned true.
+  void RunPhases(absl::FunctionRef<bool(VolumeId, FlowVolume&, LoadTally&)> run_parallel_phase,
+                 absl::FunctionRef<void(FlowVolume&, LoadTally&)> run_serial_phase);
+  // Moves the contents of the tallies to the disks and the hosts.
+  void ApplyTallies();
+
   FlowContext context_;
   MemoryMetadataServer* metadata_ = nullptr;
   std::vector<ControlVersion> view_versions_;  // By node ID.
   std::vector<std::unique_ptr<FlowVolume>>
       volumes_;  // By volume ID; null before its first manager.
+  ThreadTeam threads_;
+  std::vector<LoadTally> tallies_;  // By thread index.
   WaitQueue step_ended_;
 };
 

@@ -28,6 +28,21 @@ DiskModel::DiskModel(const Config& config)
   segment_size = std::min(kMaxLogSegmentSize, log_capacity / kMinLogSegmentCount);
 }
 
+void DiskLoad::AddAppends(double count, double size) {
+  is_used = true;
+  append_count += std::round(count);
+  append_size += std::round(size);
+}
+
+// One live record keeps its whole segment in use.
+void DiskLoad::AddLiveRecords(const DiskModel& model, double record_count, double size,
+                              double start_position, double end_position) {
+  live_size += std::ceil(size);
+  pinned_size += std::ceil(
+      std::min(end_position - start_position, std::max(size, record_count * model.segment_size)));
+  oldest_position = std::min(oldest_position, start_position);
+}
+
 void FlowDisk::ApplyView(const NodeView& node) {
   view_ = node.disks.at(id_.index);
   boot_id_ = node.boot_id;
@@ -51,11 +66,15 @@ void FlowDisk::BeginStep(double seconds) {
   free_seconds_ = IsAvailable() ? std::max(0.0, ready_seconds) * (1 - read_load_) * share : 0;
 }
 
-void FlowDisk::AddAppends(double count, double size) {
-  step_.is_used = true;
-  step_.append_count += count;
-  step_.append_size += size;
-  appended_size_ += size;
+void FlowDisk::AddLoad(const DiskLoad& load) {
+  step_.is_used |= load.is_used;
+  step_.read_count += load.read_count;
+  step_.append_count += load.append_count;
+  step_.append_size += load.append_size;
+  step_.live_size += load.live_size;
+  step_.pinned_size += load.pinned_size;
+  step_.oldest_position = std::min(step_.oldest_position, load.oldest_position);
+  appended_size_ += load.append_size;
 }
 
 void FlowDisk::AddBackgroundWork(double seconds, double access_count) {
@@ -68,15 +87,6 @@ void FlowDisk::AddBackgroundWork(double seconds, double access_count) {
 double FlowDisk::GetAffordableShare(double seconds) {
   step_.is_used = true;
   return seconds <= free_seconds_ ? 1 : free_seconds_ / seconds;
-}
-
-// One live record keeps its whole segment in use.
-void FlowDisk::AddLiveRecords(double record_count, double size, double start_position,
-                              double end_position) {
-  step_.live_size += size;
-  step_.pinned_size +=
-      std::min(end_position - start_position, std::max(size, record_count * model_->segment_size));
-  step_.oldest_position = std::min(step_.oldest_position, start_position);
 }
 
 void FlowDisk::EndStep(double seconds, WallTime now) {

@@ -25,6 +25,27 @@ struct DiskModel {
   ScrubSchedule scrub;
 };
 
+// What the volumes add to a disk in one step, except background work. Whatever a parallel phase
+// adds is a whole number, so that the sums do not depend on the order of the threads.
+struct DiskLoad {
+  bool is_used = false;
+  uint64_t read_count = 0;
+  double append_count = 0;
+  double append_size = 0;
+  double live_size = 0;
+  double pinned_size = 0;
+  double oldest_position = INFINITY;
+
+  void AddReads(uint32_t count) {
+    read_count += count;
+    is_used = true;
+  }
+  void AddAppends(double count, double size);
+  // Live records of `size` bytes lie between two values of FlowDisk::appended_size().
+  void AddLiveRecords(const DiskModel& model, double record_count, double size,
+                      double start_position, double end_position);
+};
+
 // The load, the log space and the scrub of one disk. They outlast a boot. Its power states and its
 // meter are those of the real Disk, which gets the busy time of each step and no commands.
 //
@@ -56,20 +77,14 @@ class FlowDisk {
   double log_fill_fraction() const { return log_fill_fraction_; }
   // The time that background work may still take in this step.
   double free_seconds() const { return free_seconds_; }
-  double appended_size() const { return appended_size_; }  // Cumulative.
+  double appended_size() const { return appended_size_; }  // Cumulative, as of AddLoad.
   double scrubbed_size() const { return scrubbed_size_; }  // Cumulative.
 
   void BeginStep(double seconds);
-  void AddReads(uint32_t count) {
-    step_.read_count += count;
-    step_.is_used = true;
-  }
-  void AddAppends(double count, double size);
+  void AddLoad(const DiskLoad& load);
   void AddBackgroundWork(double seconds, double access_count);
   // Returns the share of `seconds` of background work that fits into this step, and wakes the disk.
   double GetAffordableShare(double seconds);
-  // Live records of `size` bytes lie between two values of appended_size().
-  void AddLiveRecords(double record_count, double size, double start_position, double end_position);
   void EndStep(double seconds, WallTime now);
 
   void AddHome(uint64_t size, WallTime now);
@@ -78,16 +93,9 @@ class FlowDisk {
   DiskReport BuildReport() const;
 
  private:
-  struct StepLoad {
-    bool is_used = false;
-    uint64_t read_count = 0;
-    double append_count = 0;
-    double append_size = 0;
+  struct StepLoad : DiskLoad {
     double background_seconds = 0;
     double background_access_count = 0;
-    double live_size = 0;
-    double pinned_size = 0;
-    double oldest_position = INFINITY;
   };
 
   // Returns the time that it takes.

@@ -25,9 +25,8 @@ void FlowLoad::FindVolumes(const ClusterObservation& observation) {
 Task<> FlowLoad::RunIdleSteps() {
   while (true) {
     co_await clock_.SleepFor(*scenario_.flow_step);
-    cluster_.RunStep(*scenario_.flow_step, [&](VolumeId /*id*/, FlowVolume& volume) {
-      volume.RunStep({}, scenario_.max_queue_depth);
-    });
+    cluster_.RunStep(*scenario_.flow_step, scenario_.max_queue_depth,
+                     [](VolumeId /*id*/) { return RequestCounts(); });
   }
 }
 
@@ -39,17 +38,19 @@ Task<Result<>> FlowLoad::RunWorkloadSteps() {
     // A sample of the timeline at `end_time` includes this step.
     co_await clock_.SleepUntil(start_time + end_time - 1ns);
     if (Result<> counted = counter_->CountRequests(end_time, counts_); !counted) co_return counted;
-    cluster_.RunStep(end_time - time, [&](VolumeId id, FlowVolume& volume) {
+    cluster_.RunStep(end_time - time, scenario_.max_queue_depth, [&](VolumeId id) {
       const uint32_t index = volume_indexes_.at(id);
-      if (index == kNoVolumeIndex) return;
-      const ReadOutcomes reads = volume.RunStep(counts_[index], scenario_.max_queue_depth);
+      return index == kNoVolumeIndex ? RequestCounts() : counts_[index];
+    });
+    for (uint32_t index = 0; index < counts_.size(); ++index) {
+      const ReadOutcomes& reads = cluster_.GetVolume(volume_ids_[index]).read_outcomes();
       const WorkloadRequest read{.time = time, .volume_index = index};
       RecordRequests(read, 0s, reads.fast_count);
       RecordRequests(read, target_latency, reads.slow_count);
       RecordRequests(read, std::max(kStallTime, target_latency), reads.stalled_count);
       RecordRequests({.time = time, .volume_index = index, .is_write = true}, 0s,
                      counts_[index].GetWriteCount());
-    });
+    }
   }
   co_return {};
 }

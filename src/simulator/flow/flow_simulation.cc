@@ -17,6 +17,9 @@ namespace {
 
 constexpr Duration kMinDefaultStep = 5s;
 constexpr double kMaxLogFillLead = 0.25;
+constexpr Duration kMaxStreamStoreDelay = 20min;
+constexpr size_t kMinVolumesPerThread = 1000;
+constexpr size_t kMaxThreadCount = 16;
 
 // The nodes report after each step, so nothing in the control plane needs to be faster. No process
 // fails, so the timeouts have no other effect.
@@ -42,7 +45,8 @@ class FlowSimulation {
         world_(scenario_.seed, kVirtualCalendarOrigin + workload_.calendar_start - kSetupDuration),
         recorder_(workload_.volumes.size(), {scenario_.config.policy.target_percentile,
                                              scenario_.config.policy.target_latency}),
-        flows_(scenario_.config, scenario_.node_count, world_.clock(), world_.random()()),
+        flows_(scenario_.config, scenario_.node_count, world_.clock(), world_.random()(),
+               std::min(workload_.volumes.size() / kMinVolumesPerThread, kMaxThreadCount)),
         cluster_(world_, {.config = SlowControlPlane(scenario_.config, *scenario_.flow_step),
                           .node_count = scenario_.node_count,
                           .storage = {.holds_tags = true, .max_latency = 0s},
@@ -84,6 +88,7 @@ class FlowSimulation {
     // The policy estimates rates between its plans, so a long step needs exactly one of them.
     if (HasLongStep()) {
       cluster_.mutable_config().controller.min_plan_interval = *scenario_.flow_step;
+      flows_.SetStreamStorePeriod(kMaxStreamStoreDelay / *scenario_.flow_step);
     }
     monitor_.RecordRunStart();
     if (backup_) backup_task_.Spawn(backup_->RunBackups(workload_.duration));

@@ -61,19 +61,20 @@ std::vector<StreamRecord> FlowStreams::ListRecords() const {
 
 FlowStreams::Stream* FlowStreams::SelectTarget() {
   const auto get_cost = [](const Stream& stream) {
-    return std::tuple(!stream.is_open(), stream.GetFillFraction() >= kThrottleThreshold,
-                      !stream.IsSpinning(), stream.NeedsEvacuation(), stream.rank);
+    return std::tuple(stream.GetFillFraction() >= kThrottleThreshold, !stream.IsSpinning(),
+                      stream.NeedsEvacuation(), stream.rank);
   };
-  const auto target = std::ranges::min_element(streams_, {}, get_cost);
-  return target != streams_.end() && target->is_open() ? &*target : nullptr;
+  auto open_streams = streams_ | std::views::filter(&Stream::is_open);
+  const auto target = std::ranges::min_element(open_streams, {}, get_cost);
+  return target == open_streams.end() ? nullptr : &*target;
 }
 
-void FlowStreams::AddSlice(Stream& stream, Slice slice) {
+void FlowStreams::AddSlice(Stream& stream, Slice slice, LoadTally& tally) {
   for (size_t member = 0; member < stream.disks.size(); ++member) {
     slice.positions[member] = stream.disks[member]->appended_size();
-    stream.disks[member]->AddAppends(0, slice.size);
-    stream.end_positions[member] = stream.disks[member]->appended_size();
+    tally.GetLoad(*stream.disks[member]).AddAppends(0, slice.size);
   }
+  stream.has_new_slice = true;
   stream.record_count += slice.record_count;
   stream.size += slice.size;
   Slice* const last = stream.slices.empty() ? nullptr : &stream.slices.back();
@@ -87,12 +88,12 @@ void FlowStreams::AddSlice(Stream& stream, Slice slice) {
   last->size += slice.size;
 }
 
-void FlowStreams::Append(double record_count, double size) {
+void FlowStreams::Append(double record_count, double size, LoadTally& tally) {
   Stream* const target = SelectTarget();
   if (target == nullptr) return;
   const TimePoint now = context_->step_time;
-  AddSlice(*target, {now, now, record_count, size + (record_count * kRecordOverheadSize)});
-  for (FlowDisk* const disk : target->disks) disk->AddAppends(record_count, 0);
+  AddSlice(*target, {now, now, record_count, size + (record_count * kRecordOverheadSize)}, tally);
+  for (const FlowDisk* const disk : target->disks) tally.GetLoad(*disk).AddAppends(record_count, 0);
 }
 
 void FlowStreams::Truncate(TimePoint oldest_pending_time) {
@@ -108,7 +109,8 @@ void FlowStreams::Truncate(TimePoint oldest_pending_time) {
   }
 }
 
-double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share, double max_size) {
+double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share, double max_size,
+                               LoadTally& tally) {
   Slice& slice = source.slices.front();
   const double live_count = slice.record_count * live_share * (1 - kSequentialShare);
   const double live_size = slice.size * live_share;
@@ -119,8 +121,10 @@ double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share
       std::min(disk->GetAffordableShare(seconds), live_size <= max_size ? 1 : max_size / live_size);
   if (share == 0) return 0;
   disk->AddBackgroundWork(share * seconds, share * live_count);
-  AddSlice(target, {slice.start_time, slice.end_time, share * slice.record_count * live_share,
-                    share * live_size});
+  AddSlice(target,
+           {slice.start_time, slice.end_time, share * slice.record_count * live_share,
+            share * live_size},
+           tally);
   source.record_count -= share * slice.record_count;
   source.size -= share * slice.size;
   slice.record_count *= 1 - share;
@@ -129,11 +133,9 @@ double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share
   return share * live_size;
 }
 
-void FlowStreams::RelogStream(Stream& stream, Stream& target, FlowHost& host, double live_size) {
+void FlowStreams::RelogStream(Stream& stream, Stream& target, FlowHost& host, double live_share,
+                              LoadTally& tally) {
   const bool is_evacuation = stream.NeedsEvacuation();
-  double total_size = 0;
-  for (const Stream& other : streams_) total_size += other.size;
-  const double live_share = live_size < total_size ? live_size / total_size : 1;
   const bool is_paced = is_evacuation && !stream.DelaysPowerOff() &&
                         !stream.disks[0]->view().is_drain_urgent &&
                         !stream.disks[1]->view().is_drain_urgent;
@@ -141,37 +143,48 @@ void FlowStreams::RelogStream(Stream& stream, Stream& target, FlowHost& host, do
   for (size_t count = is_evacuation ? stream.slices.size() : 1; count > 0; --count) {
     const size_t slice_count = stream.slices.size();
     const double size =
-        RelogSlice(stream, target, live_share, is_paced ? host.paced_relog_size : INFINITY);
+        RelogSlice(stream, target, live_share, is_paced ? host.paced_relog_size : INFINITY, tally);
     if (is_paced) host.paced_relog_size = std::max(0.0, host.paced_relog_size - size);
     if (stream.slices.size() == slice_count) break;
   }
 }
 
-ReclaimUrgency FlowStreams::Relog(FlowHost& host, double live_size, bool can_reclaim) {
+ReclaimUrgency FlowStreams::PlanRelogs(bool can_reclaim) {
   ReclaimUrgency urgency = ReclaimUrgency::kNone;
+  const Stream* const target = SelectTarget();
   for (Stream& stream : streams_) {
     if (stream.slices.empty()) continue;
     const bool is_evacuation = stream.NeedsEvacuation();
     const double fill_fraction = stream.GetFillFraction();
     if (!is_evacuation && fill_fraction < context_->config.logger.release_fill_fraction) continue;
 
-    Stream* const target = SelectTarget();
     const bool can_relog =
         target != nullptr && target != &stream && !target->NeedsEvacuation() &&
         target->GetFillFraction() < (is_evacuation ? 1 : manager::kRelocationLimit);
     const bool is_forced = is_evacuation ? !can_relog : fill_fraction >= kThrottleThreshold;
     urgency = std::max(urgency, is_forced ? ReclaimUrgency::kForced : ReclaimUrgency::kUrgent);
-    if (can_relog && (!can_reclaim || stream.DelaysPowerOff())) {
-      RelogStream(stream, *target, host, live_size);
-    }
+    stream.should_relog = can_relog && (!can_reclaim || stream.DelaysPowerOff());
+    has_planned_relogs_ |= stream.should_relog;
   }
   return urgency;
 }
 
-FlowDisk* FlowStreams::SelectSourceLog() {
+void FlowStreams::Relog(FlowHost& host, double live_size, LoadTally& tally) {
+  has_planned_relogs_ = false;
+  Stream& target = *SelectTarget();
   double total_size = 0;
   for (const Stream& stream : streams_) total_size += stream.size;
-  double position = total_size * context_->random.DrawFraction();
+  const double live_share = live_size < total_size ? live_size / total_size : 1;
+  for (Stream& stream : streams_) {
+    if (!std::exchange(stream.should_relog, false)) continue;
+    RelogStream(stream, target, host, live_share, tally);
+  }
+}
+
+FlowDisk* FlowStreams::SelectSourceLog(Random& random) {
+  double total_size = 0;
+  for (const Stream& stream : streams_) total_size += stream.size;
+  double position = total_size * random.DrawFraction();
   for (const Stream& stream : streams_) {
     position -= stream.size;
     if (position < 0) return stream.SelectMember();
@@ -179,13 +192,16 @@ FlowDisk* FlowStreams::SelectSourceLog() {
   return nullptr;
 }
 
-void FlowStreams::ReportLiveRecords() const {
-  for (const Stream& stream : streams_) {
+void FlowStreams::ReportLiveRecords(LoadTally& tally) {
+  for (Stream& stream : streams_) {
+    if (std::exchange(stream.has_new_slice, false)) {
+      stream.end_positions = {stream.disks[0]->appended_size(), stream.disks[1]->appended_size()};
+    }
     if (stream.slices.empty()) continue;
     for (size_t member = 0; member < stream.disks.size(); ++member) {
-      stream.disks[member]->AddLiveRecords(stream.record_count, stream.size,
-                                           stream.slices.front().positions[member],
-                                           stream.end_positions[member]);
+      tally.GetLoad(*stream.disks[member])
+          .AddLiveRecords(context_->model, stream.record_count, stream.size,
+                          stream.slices.front().positions[member], stream.end_positions[member]);
     }
   }
 }

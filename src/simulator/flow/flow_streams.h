@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -29,16 +30,28 @@ class FlowStreams {
   std::vector<StreamRecord> ListRecords() const;
   StreamId next_stream_id() const { return next_stream_id_; }
 
-  void Append(double record_count, double size);
+  // The nodes of the members of ListRecords.
+  auto GetNodes() const {
+    return streams_ | std::views::transform([](const Stream& stream) {
+             return std::array{stream.record.members[0].disk.node,
+                               stream.record.members[1].disk.node};
+           }) |
+           std::views::join;
+  }
+
+  void Append(double record_count, double size, LoadTally& tally);
   // Frees the records before `oldest_pending_time`.
   void Truncate(TimePoint oldest_pending_time);
-  // Re-logs the records of streams that must drain or that fill their logs. Only `live_size` of all
-  // records is not overwritten. If `can_reclaim`, it relies on reclaim unless a power-off waits.
-  ReclaimUrgency Relog(FlowHost& host, double live_size, bool can_reclaim);
+  // Selects the streams that must drain or that fill their logs. If `can_reclaim`, it relies on
+  // reclaim unless a power-off waits.
+  ReclaimUrgency PlanRelogs(bool can_reclaim);
+  bool has_planned_relogs() const { return has_planned_relogs_; }
+  // Re-logs the selected streams. Only `live_size` of all records is not overwritten.
+  void Relog(FlowHost& host, double live_size, LoadTally& tally);
   // Returns a disk that has live records, or null.
-  FlowDisk* SelectSourceLog();
-  // Calls FlowDisk::AddLiveRecords.
-  void ReportLiveRecords() const;
+  FlowDisk* SelectSourceLog(Random& random);
+  // Requires that the disks have the appends of this step.
+  void ReportLiveRecords(LoadTally& tally);
   // True if no open stream is below the fill at which a manager delays writes.
   bool AreLogsFull() const;
 
@@ -49,7 +62,7 @@ class FlowStreams {
     TimePoint end_time;
     double record_count = 0;
     double size = 0;
-    std::array<double, 2> positions{};  // FlowDisk::appended_size before the first record.
+    std::array<double, 2> positions{};  // FlowDisk::appended_size before the first step.
   };
   struct Stream {
     StreamRecord record;
@@ -59,6 +72,8 @@ class FlowStreams {
     double record_count = 0;
     double size = 0;
     std::array<double, 2> end_positions{};
+    bool has_new_slice = false;  // Since the update of `end_positions`.
+    bool should_relog = false;
 
     bool is_open() const { return !record.end_index; }
     bool NeedsEvacuation() const {
@@ -76,15 +91,18 @@ class FlowStreams {
 
   // Returns null without an open stream.
   Stream* SelectTarget();
-  static void AddSlice(Stream& stream, Slice slice);
+  static void AddSlice(Stream& stream, Slice slice, LoadTally& tally);
   // Moves a prefix of the oldest slice of `source`, of at most `max_size` live bytes. Returns them.
-  double RelogSlice(Stream& source, Stream& target, double live_share, double max_size);
-  void RelogStream(Stream& stream, Stream& target, FlowHost& host, double live_size);
+  double RelogSlice(Stream& source, Stream& target, double live_share, double max_size,
+                    LoadTally& tally);
+  void RelogStream(Stream& stream, Stream& target, FlowHost& host, double live_share,
+                   LoadTally& tally);
 
   FlowContext* context_;
   std::vector<Stream> streams_;
   StreamId next_stream_id_ = 1;
   TimePoint truncated_time_;
+  bool has_planned_relogs_ = false;
 };
 
 }  // namespace spindown::flow

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 #include <utility>
 
 #include "metadata/records.h"
@@ -13,6 +14,7 @@ namespace spindown::flow {
 bool FlowVolume::ApplyDirective(NodeId node, const VolumeDirective& directive) {
   if (directive.epoch < epoch() || is_deleted_) return false;
   const bool is_new_epoch = directive.epoch > epoch();
+  has_new_log_pairs_ |= directive.log_pairs != directive_.log_pairs;
   directive_ = directive;
   if (is_new_epoch) {
     manager_ = node;
@@ -28,18 +30,20 @@ bool FlowVolume::ApplyDirective(NodeId node, const VolumeDirective& directive) {
                   FromSeconds(phase * ToSeconds(context_.config.manager.lazy_reclaim_age));
   }
   const bool is_new_record = directive.record_revision > report_.record_revision;
+  if (!is_new_epoch && !is_new_record) return false;
   if (is_new_record) LoadRecord();
-  has_layout_changed_ |= streams_.Reconcile(directive_.log_pairs, epoch());
-  const bool should_report = is_new_epoch || is_new_record || has_layout_changed_;
-  is_report_due_ |= should_report;
+  ReconcileStreams();
   StoreState();
-  return should_report;
+  is_report_due_ = true;
+  next_report_.reset();
+  return true;
 }
 
 void FlowVolume::LoadRecord() {
   auto stored = DecodeRecord<VolumeRecord>(metadata_.Get(MakeKey<VolumeRecord>(report_.volume)));
   if (!stored) {
     is_deleted_ = true;
+    next_report_.reset();
     for (const FlowRun& run : std::exchange(runs_, {})) {
       for (const FlowHome& home : run.homes) home.disk->RemoveHome(run.range.length);
     }
@@ -48,12 +52,13 @@ void FlowVolume::LoadRecord() {
   if (stored->revision == report_.record_revision) return;
   const VolumeRecord previous = std::exchange(record_, std::move(stored->record));
   is_report_due_ = true;
+  next_report_.reset();
   report_.record_revision = stored->revision;
   report_.allocated_size = record_.size;
   report_.intact_home_count = record_.replica_count;
   store_size_ = record_.GetPlacedSize(kSnapshotStoreOffset);
   locality_ = Locality(record_.size);
-  if (previous.id == 0) scan_offset_ = context_.random.DrawBelow(record_.size);
+  if (previous.id == 0) scan_offset_ = random_.DrawBelow(record_.size);
   if (record_.snapshots.size() > previous.snapshots.size()) {
     snapshot_write_count_ = preserved_size_ = 0;
   }
@@ -87,11 +92,11 @@ void FlowVolume::ReconcileHomes(size_t run_index) {
                          .id = next_home_id_++,
                          .uncopied_size = is_new_run ? 0 : static_cast<double>(run.range.length)});
     disk.AddHome(run.range.length, context_.clock.GetWallTime());
-    has_layout_changed_ = true;
+    have_homes_changed_ = true;
   }
   if (!std::ranges::is_sorted(run.homes, {}, get_rank)) {
     std::ranges::stable_sort(run.homes, {}, get_rank);
-    has_layout_changed_ = true;
+    have_homes_changed_ = true;
   }
   const bool is_complete =
       std::ranges::all_of(std::span(run.homes).first(disks.size()), &FlowHome::is_readable);
@@ -99,32 +104,67 @@ void FlowVolume::ReconcileHomes(size_t run_index) {
     if (!is_complete && run.homes[index].is_readable()) continue;
     run.homes[index].disk->RemoveHome(run.range.length);
     run.homes.erase(run.homes.begin() + index);
-    has_layout_changed_ = true;
+    have_homes_changed_ = true;
   }
 }
 
+void FlowVolume::ReconcileStreams() {
+  has_new_log_pairs_ = false;
+  have_streams_changed_ |= streams_.Reconcile(directive_.log_pairs, epoch());
+}
+
+bool FlowVolume::IsStateDue() const {
+  if (have_homes_changed_) return true;
+  if (!have_streams_changed_) return false;
+  if ((context_.step_count + report_.volume) % context_.stream_store_period == 0) return true;
+  const auto draining_nodes =
+      std::views::filter([&](NodeId node) { return context_.hosts[node].is_draining; });
+  return !std::ranges::equal(stored_stream_nodes_ | draining_nodes,
+                             streams_.GetNodes() | draining_nodes);
+}
+
 void FlowVolume::StoreState() {
-  if (!std::exchange(has_layout_changed_, false) || is_deleted_) return;
+  if ((!have_homes_changed_ && !have_streams_changed_) || is_deleted_) return;
+  EncodeState();
+  CommitState();
+}
+
+void FlowVolume::EncodeState() {
+  if (have_homes_changed_) IndexHomeDisks();
+  have_homes_changed_ = have_streams_changed_ = false;
+  stored_stream_nodes_.clear();
+  std::ranges::copy(streams_.GetNodes(), std::back_inserter(stored_stream_nodes_));
   VolumeState state{.id = report_.volume,
                     .next_stream_id = streams_.next_stream_id(),
                     .next_home_id = next_home_id_,
                     .streams = streams_.ListRecords(),
                     .allocated = {{0, record_.size}}};
-  std::vector<DiskId> disks;
+  state.runs.reserve(runs_.size());
   for (const FlowRun& run : runs_) {
-    RunState& run_state = state.runs.emplace_back();
+    std::vector<HomeRecord>& homes = state.runs.emplace_back().homes;
+    homes.reserve(run.homes.size());
     for (const FlowHome& home : run.homes) {
-      run_state.homes.push_back(
-          {.id = home.id, .disk = home.disk->id(), .is_readable = home.is_readable()});
-      disks.push_back(home.disk->id());
+      homes.push_back({.id = home.id, .disk = home.disk->id(), .is_readable = home.is_readable()});
     }
   }
-  // The leader deletes the records of a volume before its directives omit it.
-  if (metadata_.Get(MakeKey<EpochRecord>(state.id)).revision != 0) {
-    report_.layout_revision =
-        metadata_.Commit({.puts = {{MakeKey<VolumeState>(state.id), EncodeRecord(state)}}}).value();
-  }
+  encoded_state_ = EncodeRecord(state);
+}
 
+void FlowVolume::CommitState() {
+  Transaction transaction;
+  transaction.puts.push_back(
+      {MakeKey<VolumeState>(report_.volume), std::exchange(encoded_state_, {})});
+  // The leader deletes the records of a volume before its directives omit it.
+  if (metadata_.Get(MakeKey<EpochRecord>(report_.volume)).revision == 0) return;
+  report_.layout_revision = metadata_.Commit(transaction).value();
+  if (next_report_) next_report_->layout_revision = report_.layout_revision;
+}
+
+void FlowVolume::IndexHomeDisks() {
+  std::vector<DiskId> disks;
+  for (const FlowRun& run : runs_) {
+    for (const FlowHome& home : run.homes) disks.push_back(home.disk->id());
+  }
   std::ranges::sort(disks);
   disks.erase(std::ranges::unique(disks).begin(), disks.end());
   report_.home_disks.clear();
@@ -136,55 +176,68 @@ void FlowVolume::StoreState() {
   }
 }
 
-ReadOutcomes FlowVolume::RunStep(const RequestCounts& requests, uint32_t max_queue_depth) {
-  if (runs_.empty()) return {};
-  is_report_due_ = true;
-  const ReadOutcomes outcomes = ServeReads(requests, max_queue_depth);
-  ServeWrites(requests);
-  UpdateHomes();
-  FreeLogs();
-  has_layout_changed_ |= streams_.Reconcile(directive_.log_pairs, epoch());
-  streams_.ReportLiveRecords();
-  StoreState();
-  return outcomes;
-}
-
-void FlowVolume::UpdateHomes() {
-  const ManagerConfig& config = context_.config.manager;
+bool FlowVolume::ServeRequests(const RequestCounts& requests, uint32_t max_queue_depth,
+                               LoadTally& tally) {
+  read_outcomes_ = {};
+  if (runs_.empty()) return false;
+  if (has_new_log_pairs_) ReconcileStreams();
+  read_outcomes_ = ServeReads(requests, max_queue_depth, tally);
+  ServeWrites(requests, tally);
   const TimePoint now = context_.step_time;
-  if (unflushed_size_ >= kFlushSize || now - flush_time_ >= config.lazy_reclaim_age) {
+  if (unflushed_size_ >= kFlushSize ||
+      now - flush_time_ >= context_.config.manager.lazy_reclaim_age) {
     previous_flush_time_ = std::exchange(flush_time_, now);
     unflushed_size_ = 0;
   }
+  return std::ranges::any_of(
+      runs_ | std::views::transform(&FlowRun::homes) | std::views::join,
+      [&](const FlowHome& home) { return !home.is_readable() || NeedsReclaim(home); });
+}
 
+bool FlowVolume::EndStep(LoadTally& tally) {
+  if (runs_.empty()) return false;
+  ReconcileStreams();
+  streams_.ReportLiveRecords(tally);
+  const bool is_state_due = IsStateDue();
+  if (is_state_due) EncodeState();
+  next_report_ = BuildReport();
+  is_report_due_ = true;
+  return is_state_due;
+}
+
+void FlowVolume::UpdateHomes(LoadTally& tally) {
   for (size_t index = 0; index < runs_.size(); ++index) {
     bool has_completed_copy = false;
     for (FlowHome& home : runs_[index].homes) {
-      if (home.is_readable()) {
-        AdvanceReclaim(runs_[index], home);
-      } else {
+      if (!home.is_readable()) {
         AdvanceCopy(runs_[index], home);
         has_completed_copy |= home.is_readable();
+      } else if (NeedsReclaim(home)) {
+        if (home.pass.empty()) StartPass(runs_[index], home, tally);
+        AdvancePass(runs_[index], home);
       }
     }
     if (has_completed_copy) {
-      has_layout_changed_ = true;
+      have_homes_changed_ = true;
       ReconcileHomes(index);
     }
   }
 }
 
-void FlowVolume::AdvanceReclaim(FlowRun& run, FlowHome& home) {
-  if (home.GetOldestPendingTime() == TimePoint::max() || !home.disk->IsAvailable()) return;
+bool FlowVolume::NeedsReclaim(const FlowHome& home) const {
+  if (home.GetOldestPendingTime() == TimePoint::max() || !home.disk->IsAvailable()) return false;
   const ReclaimMode mode = home.disk->view().reclaim_mode;
-  if (mode == ReclaimMode::kNone && urgency_ != ReclaimUrgency::kForced) return;
-  const bool is_due = mode == ReclaimMode::kEager || urgency_ != ReclaimUrgency::kNone ||
-                      home.backlog.start_time <= flush_time_;
-  if (home.pass.empty() && is_due) StartPass(run, home);
-  if (!home.pass.empty()) AdvancePass(run, home);
+  if (mode == ReclaimMode::kNone && urgency_ != ReclaimUrgency::kForced) return false;
+  return !home.pass.empty() || mode == ReclaimMode::kEager || urgency_ != ReclaimUrgency::kNone ||
+         home.backlog.start_time <= flush_time_;
 }
 
-void FlowVolume::FreeLogs() {
+void FlowVolume::Relog(LoadTally& tally) {
+  streams_.Relog(context_.hosts[manager_], offloaded_size_, tally);
+}
+
+bool FlowVolume::FreeLogs() {
+  if (runs_.empty()) return false;
   const ManagerConfig& config = context_.config.manager;
   TimePoint oldest_pending_time = TimePoint::max();
   double offloaded_size = 0;
@@ -201,7 +254,8 @@ void FlowVolume::FreeLogs() {
   }
 
   streams_.Truncate(oldest_pending_time);
-  urgency_ = streams_.Relog(context_.hosts[manager_], offloaded_size, can_reclaim);
+  urgency_ = streams_.PlanRelogs(can_reclaim);
+  offloaded_size_ = offloaded_size;
   report_.offloaded_bytes = static_cast<uint64_t>(std::ceil(offloaded_size));
   // Each write of a run is an entry of the redirect map.
   report_.backlog_fraction =
@@ -211,10 +265,11 @@ void FlowVolume::FreeLogs() {
       offloaded_size > 0 &&
       (report_.backlog_fraction >= kThrottleThreshold || streams_.AreLogsFull());
   if (report_.are_writes_delayed) urgency_ = ReclaimUrgency::kForced;
+  return streams_.has_planned_relogs();
 }
 
 // The first pass that would overwrite a unit of a snapshot copies it through the logs to the store.
-void FlowVolume::StartPass(FlowRun& run, FlowHome& home) {
+void FlowVolume::StartPass(FlowRun& run, FlowHome& home, LoadTally& tally) {
   home.pass = std::exchange(home.backlog, {});
   home.pass_progress = 0;
   home.pass_unit_count = 0;
@@ -226,7 +281,7 @@ void FlowVolume::StartPass(FlowRun& run, FlowHome& home) {
   const auto store_run = std::ranges::find_if(
       runs_, [&](const FlowRun& other) { return other.range.Contains({offset, 1}); });
   AddBacklog(*store_run, 0, size, 1 + (size / kMiB));
-  streams_.Append(1 + (size / kMiB), size);
+  streams_.Append(1 + (size / kMiB), size, tally);
 }
 
 // As in manager::ReadPlanner, a spinning home that has the data precedes the logs.
@@ -234,14 +289,14 @@ FlowDisk* FlowVolume::SelectPassSource(const FlowRun& run, const FlowHome& home)
   const TimePoint start_time = home.pass.start_time;
   if (start_time > previous_flush_time_) return nullptr;
   const TimePoint write_time =
-      start_time + Duration(context_.random.DrawBelow((previous_flush_time_ - start_time).count()));
+      start_time + Duration(random_.DrawBelow((previous_flush_time_ - start_time).count()));
   for (const FlowHome& other : run.homes) {
     if (other.is_readable() && other.GetOldestPendingTime() > write_time &&
         other.disk->IsSpinning() && other.disk->AllowsBackgroundIo()) {
       return other.disk;
     }
   }
-  return streams_.SelectSourceLog();
+  return streams_.SelectSourceLog(random_);
 }
 
 void FlowVolume::AdvancePass(const FlowRun& run, FlowHome& home) {
@@ -288,6 +343,10 @@ void FlowVolume::AdvanceCopy(FlowRun& run, FlowHome& target) {
 
 VolumeReport FlowVolume::TakeReport() {
   is_report_due_ = false;
+  return next_report_ ? *std::exchange(next_report_, std::nullopt) : BuildReport();
+}
+
+VolumeReport FlowVolume::BuildReport() const {
   VolumeReport report = report_;
   const TimePoint now = context_.clock.GetTime();
   for (const FlowRun& run : runs_) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "metadata/memory/memory_metadata_store.h"
@@ -18,12 +20,20 @@ struct ReadOutcomes {
 };
 
 // The manager of one volume, as amounts of work instead of requests. Unlike a real one it survives
-// a handover, and loses only its cache and its counters. It stores its VolumeState without delay.
+// a handover, and loses only its cache and its counters.
+//
+// It stores a change of its homes without delay. A change of its streams can wait for
+// FlowContext::stream_store_period, unless it concerns a draining node. The leader only takes
+// unions over the volumes' streams, and the hundreds of volumes of a log group have the same ones.
 class FlowVolume {
  public:
   // `context` and `metadata` must outlive the volume.
   FlowVolume(FlowContext& context, MemoryMetadataServer& metadata, VolumeId id)
-      : context_(context), metadata_(metadata), streams_(context), report_{.volume = id} {}
+      : context_(context),
+        metadata_(metadata),
+        random_(context.random()),
+        streams_(context),
+        report_{.volume = id} {}
 
   Epoch epoch() const { return directive_.epoch; }
   // False if nothing has changed since TakeReport.
@@ -34,16 +44,31 @@ class FlowVolume {
   void LoadRecord();
   Version MakeSnapshotVersion() { return Version::Make(epoch(), ++cut_count_); }
 
-  // Serves `requests`, of which the client keeps at most `max_queue_depth` in flight, and advances
-  // the background work.
-  ReadOutcomes RunStep(const RequestCounts& requests, uint32_t max_queue_depth);
+  // The phases of a step, in order. A parallel phase modifies only this volume and `tally`. A
+  // serial one is needed only if the phase before it has returned true.
+  //
+  // Parallel. The client keeps at most `max_queue_depth` of `requests` in flight.
+  bool ServeRequests(const RequestCounts& requests, uint32_t max_queue_depth, LoadTally& tally);
+  // Serial. Reclaims and copies in the free time of the disks.
+  void UpdateHomes(LoadTally& tally);
+  // Parallel. Truncates the streams, and sets `urgency_` and the backlog of the report.
+  bool FreeLogs();
+  // Serial.
+  void Relog(LoadTally& tally);
+  // Parallel. Requires that the disks have the appends of this step.
+  bool EndStep(LoadTally& tally);
+  // Serial.
+  void CommitState();
+
+  const ReadOutcomes& read_outcomes() const { return read_outcomes_; }  // Of the last step.
   VolumeReport TakeReport();
 
  private:
   // These are in flow_volume_requests.cc.
-  ReadOutcomes ServeReads(const RequestCounts& requests, uint32_t max_queue_depth);
-  void ReadRun(size_t run_index, uint32_t count, ReadOutcomes& outcomes);
-  void ServeWrites(const RequestCounts& requests);
+  ReadOutcomes ServeReads(const RequestCounts& requests, uint32_t max_queue_depth,
+                          LoadTally& tally);
+  void ReadRun(size_t run_index, uint32_t count, ReadOutcomes& outcomes, LoadTally& tally);
+  void ServeWrites(const RequestCounts& requests, LoadTally& tally);
   uint32_t EstimateMissCount(const RequestCounts& requests);
   // Calls `visit(run_index, count)` for the shares of `count` requests at uniform offsets.
   template <typename Visitor>
@@ -51,32 +76,42 @@ class FlowVolume {
   size_t FindRunIndex(uint64_t offset) const;
   void AddBacklog(FlowRun& run, double working_set_write_count, double size, double range_count);
 
-  void UpdateHomes();
-  // Truncates and re-logs the streams, and sets `urgency_` and the backlog of the report.
-  void FreeLogs();
-  void AdvanceReclaim(FlowRun& run, FlowHome& home);
-  void StartPass(FlowRun& run, FlowHome& home);
+  bool NeedsReclaim(const FlowHome& home) const;
+  void StartPass(FlowRun& run, FlowHome& home, LoadTally& tally);
   void AdvancePass(const FlowRun& run, FlowHome& home);
   // Returns the disk from which the pass of `home` reads, or null for the write buffer.
   FlowDisk* SelectPassSource(const FlowRun& run, const FlowHome& home);
   void AdvanceCopy(FlowRun& run, FlowHome& target);
   // Adds the desired homes of a run, and drops the others once those are readable.
   void ReconcileHomes(size_t run_index);
+  void ReconcileStreams();
+  bool IsStateDue() const;
+  void EncodeState();
   void StoreState();
+  void IndexHomeDisks();
+  VolumeReport BuildReport() const;
 
   FlowContext& context_;
   MemoryMetadataServer& metadata_;
+  Random random_;
   NodeId manager_ = 0;
   VolumeDirective directive_;
   VolumeRecord record_;
   bool is_deleted_ = false;
   bool is_report_due_ = false;
-  bool has_layout_changed_ = false;
+  bool has_new_log_pairs_ = false;
+  bool have_homes_changed_ = false;    // Since the last EncodeState.
+  bool have_streams_changed_ = false;  // Likewise.
+  std::vector<NodeId> stored_stream_nodes_;
+  std::string encoded_state_;                 // Until CommitState.
   std::vector<FlowRun> runs_;                 // Parallel to `record_.runs`.
   std::vector<uint32_t> client_run_indexes_;  // In offset order.
   HomeId next_home_id_ = 1;
   FlowStreams streams_;
-  VolumeReport report_;  // TakeReport adds the backlogs.
+  VolumeReport report_;                      // BuildReport adds the backlogs.
+  std::optional<VolumeReport> next_report_;  // Set by EndStep, unless the volume has changed since.
+  ReadOutcomes read_outcomes_;
+  double offloaded_size_ = 0;
 
   Locality locality_;
   double cached_read_count_ = 0;  // The reads of the working set whose data is still cached.

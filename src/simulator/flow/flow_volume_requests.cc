@@ -41,10 +41,10 @@ size_t FlowVolume::FindRunIndex(uint64_t offset) const {
 template <typename Visitor>
 void FlowVolume::DistributeRequests(uint32_t count, Visitor visit) {
   if (count < client_run_indexes_.size()) {
-    for (; count > 0; --count) visit(FindRunIndex(context_.random.DrawBelow(record_.size)), 1);
+    for (; count > 0; --count) visit(FindRunIndex(random_.DrawBelow(record_.size)), 1);
     return;
   }
-  double position = context_.random.DrawFraction();
+  double position = random_.DrawFraction();
   uint32_t visited_count = 0;
   for (const uint32_t index : client_run_indexes_) {
     position += runs_[index].share * count;
@@ -63,17 +63,20 @@ uint32_t FlowVolume::EstimateMissCount(const RequestCounts& requests) {
       locality_.GetNewPartProbability(cached_read_count_ + (count / 2), kCachedPartsPerRange);
   cached_read_count_ += count;
   const double miss_share = std::lerp(start_miss_share, kRunMissShare, kSequentialShare);
-  return requests.cold_read_count + RoundRandomly(context_.random, count * miss_share);
+  return requests.cold_read_count + RoundRandomly(random_, count * miss_share);
 }
 
-ReadOutcomes FlowVolume::ServeReads(const RequestCounts& requests, uint32_t max_queue_depth) {
+ReadOutcomes FlowVolume::ServeReads(const RequestCounts& requests, uint32_t max_queue_depth,
+                                    LoadTally& tally) {
   const bool was_stalled = !awaited_disks_.empty();
   awaited_disks_.clear();
   const uint32_t read_count = requests.GetReadCount();
   if (read_count == 0 && !was_stalled) return {};
 
   ReadOutcomes outcomes;
-  const auto read_run = [&](size_t index, uint32_t count) { ReadRun(index, count, outcomes); };
+  const auto read_run = [&](size_t index, uint32_t count) {
+    ReadRun(index, count, outcomes, tally);
+  };
   for (size_t index = 0; was_stalled && index < runs_.size(); ++index) {
     if (runs_[index].waiting_read_count > 0) read_run(index, 0);
   }
@@ -81,14 +84,11 @@ ReadOutcomes FlowVolume::ServeReads(const RequestCounts& requests, uint32_t max_
   DistributeRequests(miss_count, read_run);
   if (const uint32_t count = requests.sequential_read_count; count > 0) {
     scan_offset_ = (scan_offset_ + (count * kMeanReadSize)) % record_.size;
-    const uint32_t scan_miss_count = RoundRandomly(context_.random, count * kScanMissShare);
+    const uint32_t scan_miss_count = RoundRandomly(random_, count * kScanMissShare);
     if (scan_miss_count > 0) read_run(FindRunIndex(scan_offset_), scan_miss_count);
     miss_count += scan_miss_count;
   }
-  const NodeConfig& node = context_.config.node;
-  const double cache_size = std::min(static_cast<double>(node.cache_size),
-                                     kCacheMemoryShare * static_cast<double>(node.memory_size));
-  context_.hosts[manager_].cache_turnover += miss_count * kMissSize / std::max(cache_size, 1.0);
+  tally.GetMissCount(manager_) += miss_count;
 
   // The manager sees only the stalled reads that the client has in flight. The client's later reads
   // wait for them.
@@ -108,7 +108,8 @@ ReadOutcomes FlowVolume::ServeReads(const RequestCounts& requests, uint32_t max_
   return outcomes;
 }
 
-void FlowVolume::ReadRun(size_t run_index, uint32_t count, ReadOutcomes& outcomes) {
+void FlowVolume::ReadRun(size_t run_index, uint32_t count, ReadOutcomes& outcomes,
+                         LoadTally& tally) {
   FlowRun& run = runs_[run_index];
   if (run_index >= report_.run_read_counts.size()) report_.run_read_counts.resize(run_index + 1);
   report_.run_read_counts[run_index] += count;
@@ -123,7 +124,9 @@ void FlowVolume::ReadRun(size_t run_index, uint32_t count, ReadOutcomes& outcome
     outcomes.stalled_count += count;
     run.waiting_read_count += count;
     FlowHome* const home = FindAvailableHome(run);
-    if (home != nullptr) home->disk->AddReads(std::exchange(run.waiting_read_count, 0));
+    if (home != nullptr) {
+      tally.GetLoad(*home->disk).AddReads(std::exchange(run.waiting_read_count, 0));
+    }
     awaited_disks_.push_back((home != nullptr ? *home : run.homes.front()).disk);
     return;
   }
@@ -133,18 +136,18 @@ void FlowVolume::ReadRun(size_t run_index, uint32_t count, ReadOutcomes& outcome
   for (const FlowHome& home : run.homes) {
     const double weight = GetReadWeight(run, home);
     if (weight == 0) continue;
-    const uint32_t home_count = std::min(
-        remaining_count, RoundRandomly(context_.random, remaining_count * weight / total_weight));
+    const uint32_t home_count =
+        std::min(remaining_count, RoundRandomly(random_, remaining_count * weight / total_weight));
     total_weight -= weight;
     remaining_count -= home_count;
     if (home_count == 0) continue;
-    home.disk->AddReads(home_count);
+    tally.GetLoad(*home.disk).AddReads(home_count);
     // With a choice, a read queues only while the other homes are reading too.
     const double queue_share =
         source_count > 1 ? std::max(home.disk->read_load(), kMinQueueShare) : 1;
     slow_count += home_count * home.disk->slow_read_probability() * queue_share;
   }
-  outcomes.slow_count += std::min(count, RoundRandomly(context_.random, slow_count));
+  outcomes.slow_count += std::min(count, RoundRandomly(random_, slow_count));
 }
 
 void FlowVolume::AddBacklog(FlowRun& run, double working_set_write_count, double size,
@@ -166,13 +169,13 @@ void FlowVolume::AddBacklog(FlowRun& run, double working_set_write_count, double
   unflushed_size_ += size;
 }
 
-void FlowVolume::ServeWrites(const RequestCounts& requests) {
+void FlowVolume::ServeWrites(const RequestCounts& requests, LoadTally& tally) {
   const uint32_t write_count = requests.GetWriteCount();
   if (write_count == 0) return;
   const auto written_size = static_cast<double>(requests.written_size);
   report_.counters.write_count += write_count;
   report_.counters.written_bytes += requests.written_size;
-  streams_.Append(write_count, written_size);
+  streams_.Append(write_count, written_size, tally);
 
   const double mean_size = written_size / write_count;
   const auto unit_size = static_cast<double>(record_.snapshot_unit_size);
