@@ -29,6 +29,7 @@ struct SimulateOptions {
   ConfigOptions config;
   std::string model = "requests";
   std::optional<uint32_t> flow_step_seconds;
+  std::optional<uint32_t> hourly_window_count;
   uint32_t node_count = 24;
   std::optional<uint32_t> rack_count;
   std::optional<uint32_t> volumes_per_server;
@@ -174,8 +175,11 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
         options.flow_step_seconds
             ? *options.flow_step_seconds * 1s
             : flow::ChooseDefaultStep(scenario.workload->description().volumes.size());
-  } else if (options.flow_step_seconds) {
-    return MakeError(ErrorCode::kInvalidArgument, "--flow-step requires --model flow");
+    scenario.hourly_window_count =
+        options.hourly_window_count.value_or(scenario.hourly_window_count);
+  } else if (options.flow_step_seconds || options.hourly_window_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} requires --model flow",
+                     options.flow_step_seconds ? "--flow-step" : "--latency-windows");
   }
   if (options.rack_count) {
     SPINDOWN_ASSIGN_OR_RETURN(scenario.racks,
@@ -272,6 +276,12 @@ void AddSimulateCommand(Command root) {
                  "to 60 for many volumes.")
       .SetValueName("SECONDS")
       .RequireRange(5, 60);
+  command
+      .AddOption(
+          "--latency-windows", options.hourly_window_count,
+          "Samples of a disk's load in each hour that the flow model runs request by request "
+          "to estimate the read p99; 0 for none. Default: 32.")
+      .RequireRange(0, 10000);
   command.AddOption("--nodes", options.node_count, "Storage servers.").RequireRange(2, 2000);
   command
       .AddOption("--racks", options.rack_count,

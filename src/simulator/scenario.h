@@ -65,6 +65,7 @@ struct Scenario {
   BackupMode backup_mode = BackupMode::kNone;
   double import_bytes_per_second = 0;  // See PlanImports.
   std::optional<Duration> flow_step;   // Set to run the flow model instead of the real nodes.
+  uint32_t hourly_window_count = 32;   // Of the flow model; see LatencySampler.
 };
 
 // The workloads of workload/catalog.h, and those that add caps, faults, snapshots or imports.

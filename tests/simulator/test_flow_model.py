@@ -1,6 +1,7 @@
 """`spindown simulate --model flow`, against the request-level simulator."""
 
 import json
+import os
 
 import pytest
 
@@ -22,7 +23,9 @@ def test_estimates_agree_with_the_request_level(policy):
         report = run_simulation(
             *EVENING, "--policy", policy, "--model", "flow", "--flow-step", step_seconds
         )
-        assert (report["model"], report["read_p99_ms"]) == ("flow", None)
+        assert (report["model"], report["write_p99_ms"]) == ("flow", None)
+        assert report["read_p99_ms"] == pytest.approx(expected["read_p99_ms"], rel=0.25)
+        assert len(report["hourly_read_p99_ms"]) == 4
         assert "stale_read_count" not in report
         assert ("shed_reserve" in report) == (step_seconds == 5)
         assert report["unreclaimed_bytes"] == 0
@@ -54,6 +57,23 @@ def test_aged_provider_night_is_deterministic_and_takes_snapshots():
     assert run_simulation(*arguments) == report
 
 
+def test_result_does_not_depend_on_the_thread_count():
+    arguments = ("--model", "flow", "--workload", "provider-week", "--volumes-per-server", 260)
+    arguments += ("--start-hour", 58, "--hours", 0.5, "--flow-step", 60)
+    cpus = os.sched_getaffinity(0)
+    expected = run_simulation(*arguments)
+    os.sched_setaffinity(0, {min(cpus)})
+    try:
+        assert run_simulation(*arguments) == expected
+    finally:
+        os.sched_setaffinity(0, cpus)
+
+
+def test_latency_is_not_estimated_without_windows():
+    report = run_simulation(*EVENING, "--model", "flow", "--flow-step", 60, "--latency-windows", 0)
+    assert report["read_p99_ms"] is None
+
+
 def test_text_and_html_reports_are_labelled_as_estimates(tmp_path):
     output = run_spindown(
         "simulate",
@@ -80,6 +100,7 @@ def test_text_and_html_reports_are_labelled_as_estimates(tmp_path):
         (("--model", "flow", "--workload", "long-cap"), "has no caps or faults"),
         (("--model", "flow", "--workload", "office-week", "--flow-step", 7), "divide a minute"),
         (("--workload", "office-week", "--flow-step", 5), "requires --model flow"),
+        (("--workload", "office-week", "--latency-windows", 8), "requires --model flow"),
     ],
 )
 def test_unsupported_runs_are_refused(arguments, message):

@@ -28,6 +28,7 @@ class FlowCluster {
   std::span<FlowDisk> GetDisks(NodeId node) {
     return {&context_.GetDisk({node, 0}), context_.config.node.disk_count};
   }
+  std::span<const FlowDisk> disks() const { return context_.disks; }
   // Notified after each step.
   WaitQueue& step_ended() { return step_ended_; }
 

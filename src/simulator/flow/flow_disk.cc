@@ -91,6 +91,7 @@ double FlowDisk::GetAffordableShare(double seconds) {
 
 void FlowDisk::EndStep(double seconds, WallTime now) {
   live_log_size_ = step_.live_size;
+  unstalled_read_count_ = is_spinning_ ? step_.read_count : 0;
   const double used_size = std::min(step_.pinned_size, appended_size_ - step_.oldest_position);
   log_fill_fraction_ = std::clamp(used_size / model_->log_capacity, 0.0, 1.0);
   if (disks_ == nullptr || (!step_.is_used && !is_spinning_)) {
@@ -115,6 +116,11 @@ void FlowDisk::EndStep(double seconds, WallTime now) {
   slow_read_probability_ =
       EstimateSlowReadProbability((read_seconds + background_seconds + append_seconds) / seconds);
   slow_read_count_ += read_count * slow_read_probability_;
+  last_window_ = {.read_rate = read_count / seconds,
+                  .append_rate = step_.append_count / seconds,
+                  .append_byte_rate = step_.append_size / seconds,
+                  .background_share = background_seconds / seconds,
+                  .stored_size = stored_size_};
 
   const auto add_load = [&](IoPriority priority, double busy_seconds, double access_count) {
     if (busy_seconds == 0) return;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/scrub_schedule.h"
+#include "simulator/flow/latency_window.h"
 #include "simulator/hardware/simulated_disks.h"
 
 namespace spindown::flow {
@@ -71,7 +72,9 @@ class FlowDisk {
   }
   bool AllowsLogRecords() const { return IsAvailable() && !view_.should_drain_log; }
 
-  // These three describe the previous step.
+  // These five describe the previous step.
+  const LatencyWindow& last_window() const { return last_window_; }
+  uint64_t unstalled_read_count() const { return unstalled_read_count_; }
   double read_load() const { return read_load_; }
   double slow_read_probability() const { return slow_read_probability_; }
   double log_fill_fraction() const { return log_fill_fraction_; }
@@ -117,6 +120,8 @@ class FlowDisk {
   double append_load_ = 0;
   double slow_read_probability_ = 0;
   double slow_read_count_ = 0;
+  LatencyWindow last_window_;
+  uint64_t unstalled_read_count_ = 0;
 
   double appended_size_ = 0;
   double live_log_size_ = 0;

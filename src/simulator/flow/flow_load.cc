@@ -42,8 +42,12 @@ Task<Result<>> FlowLoad::RunWorkloadSteps() {
       const uint32_t index = volume_indexes_.at(id);
       return index == kNoVolumeIndex ? RequestCounts() : counts_[index];
     });
+    uint64_t read_count = 0;
+    uint64_t stalled_count = 0;
     for (uint32_t index = 0; index < counts_.size(); ++index) {
       const ReadOutcomes& reads = cluster_.GetVolume(volume_ids_[index]).read_outcomes();
+      read_count += reads.fast_count + reads.slow_count + reads.stalled_count;
+      stalled_count += reads.stalled_count;
       const WorkloadRequest read{.time = time, .volume_index = index};
       RecordRequests(read, 0s, reads.fast_count);
       RecordRequests(read, target_latency, reads.slow_count);
@@ -51,6 +55,7 @@ Task<Result<>> FlowLoad::RunWorkloadSteps() {
       RecordRequests({.time = time, .volume_index = index, .is_write = true}, 0s,
                      counts_[index].GetWriteCount());
     }
+    sampler_.AddStep(time, cluster_.disks(), read_count, stalled_count);
   }
   co_return {};
 }

@@ -6,6 +6,7 @@
 
 #include "policy/observation.h"
 #include "simulator/flow/flow_cluster.h"
+#include "simulator/flow/latency_sampler.h"
 #include "simulator/monitored_load.h"
 #include "simulator/scenario.h"
 
@@ -23,6 +24,7 @@ class FlowLoad final : public MonitoredLoad {
         cluster_(cluster),
         clock_(clock),
         recorder_(recorder),
+        sampler_(scenario.config, scenario.hourly_window_count, scenario.seed),
         counts_(workload_.volumes.size()) {}
 
   // Call it once the volumes of the workload exist.
@@ -32,6 +34,7 @@ class FlowLoad final : public MonitoredLoad {
   // The run starts now. Completes at its end.
   Task<Result<>> RunWorkloadSteps();
 
+  LatencySampler& sampler() { return sampler_; }
   uint64_t issued_count() const override { return issued_count_; }
   RequestStatistics TakeRecentStatistics() override {
     return std::exchange(recent_statistics_, {});
@@ -48,6 +51,7 @@ class FlowLoad final : public MonitoredLoad {
   FlowCluster& cluster_;
   Clock& clock_;
   LatencyRecorder& recorder_;
+  LatencySampler sampler_;
   std::vector<VolumeId> volume_ids_;      // By volume index.
   std::vector<uint32_t> volume_indexes_;  // By volume ID. Deleted volumes have no valid one.
   std::vector<RequestCounts> counts_;     // Of the last step, by volume index.

@@ -115,6 +115,7 @@ class FlowSimulation {
     report.update({{"flow_step_seconds", ToSeconds(*scenario_.flow_step)},
                    {"unreclaimed_bytes", unreclaimed_bytes_},
                    {"sheds", nlohmann::ordered_json::array()}});
+    report.update(load_.sampler().BuildReport());
     if (backup_) report.update(backup_->BuildReport());
     report["failed_gates"] = ListFailedGates(report, scenario_.config);
     return report;
