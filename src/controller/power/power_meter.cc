@@ -289,7 +289,8 @@ Duration PowerMeter::GetPollInterval(const NodeEntry& node) const {
     return node.has_standard_bmc() ? kWattCapPollInterval : kShutdownPollInterval;
   }
   const std::optional<PowerCap>& cap = limits_.cap();
-  return cap && cap->max_watts ? kWattCapPollInterval : kSteadyPollInterval;
+  if (cap && cap->max_watts) return kWattCapPollInterval;
+  return std::max(kSteadyPollInterval, environment_.config().controller.min_plan_interval);
 }
 
 Task<> PowerMeter::PollPeriodically() {

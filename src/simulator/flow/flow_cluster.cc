@@ -8,6 +8,8 @@ namespace spindown::flow {
 namespace {
 
 constexpr size_t kBatchSize = 128;
+constexpr Duration kMaxStreamStoreDelay = 1h;
+constexpr Duration kMaxQuietReportDelay = 10min;
 
 }  // namespace
 
@@ -17,6 +19,11 @@ FlowCluster::FlowCluster(const Config& config, uint32_t node_count, Clock& clock
       view_versions_(node_count + 1),
       threads_(max_thread_count),
       tallies_(threads_.thread_count(), LoadTally(context_.disks, context_.hosts.size())) {}
+
+void FlowCluster::DeferMinorChanges(Duration step_duration) {
+  context_.stream_store_period = kMaxStreamStoreDelay / step_duration;
+  context_.quiet_report_period = kMaxQuietReportDelay / step_duration;
+}
 
 void FlowCluster::SetNodeDevices(NodeId node, SimulatedDisks* disks) {
   for (FlowDisk& disk : GetDisks(node)) disk.SetDevice(disks);

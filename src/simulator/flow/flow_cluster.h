@@ -16,8 +16,9 @@ class FlowCluster {
   FlowCluster(const Config& config, uint32_t node_count, Clock& clock, uint64_t seed,
               size_t max_thread_count);
 
-  // See FlowContext. Above 1, it requires a step between any two plans.
-  void SetStreamStorePeriod(uint32_t step_count) { context_.stream_store_period = step_count; }
+  // Lets stream changes and the reports of quiet volumes wait; see FlowVolume. Requires a step of
+  // `step_duration` between any two plans.
+  void DeferMinorChanges(Duration step_duration);
   // Call it before a node runs. `metadata` must outlive every later call.
   void SetMetadata(MemoryMetadataServer& metadata) { metadata_ = &metadata; }
 

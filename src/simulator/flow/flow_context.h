@@ -58,6 +58,8 @@ struct FlowContext {
   uint64_t step_count = 0;
   // A change of only the streams of a volume is stored within this many steps.
   uint32_t stream_store_period = 1;
+  // Likewise for the report of a volume that only has a few writes.
+  uint32_t quiet_report_period = 1;
   TimePoint step_time;          // The end of the current step, at which all its requests happen.
   std::vector<FlowDisk> disks;  // Never resized.
   std::vector<FlowHost> hosts;  // By node ID. A volume without a manager uses the first.

@@ -93,12 +93,14 @@ class FlowServices {
   NodeReport BuildReport() {
     NodeReport report{.disks = BuildDiskReports()};
     // No heartbeat is lost, so the leader has every earlier report.
+    std::vector<FlowVolume*> due_volumes;
     for (const auto [id, epoch] : volumes_) {
       FlowVolume& volume = cluster_.GetVolume(id);
-      if (volume.epoch() == epoch && volume.is_report_due()) {
-        report.volumes.push_back(volume.TakeReport());
-      }
+      if (volume.is_report_due() && volume.epoch() == epoch) due_volumes.push_back(&volume);
     }
+    for (const FlowVolume* const volume : due_volumes) volume->PrefetchReport();
+    report.volumes.reserve(due_volumes.size());
+    for (FlowVolume* const volume : due_volumes) report.volumes.push_back(volume->TakeReport());
     return report;
   }
 

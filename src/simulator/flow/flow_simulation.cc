@@ -17,7 +17,6 @@ namespace {
 
 constexpr Duration kMinDefaultStep = 5s;
 constexpr double kMaxLogFillLead = 0.25;
-constexpr Duration kMaxStreamStoreDelay = 20min;
 constexpr size_t kMinVolumesPerThread = 1000;
 constexpr size_t kMaxThreadCount = 16;
 
@@ -88,7 +87,7 @@ class FlowSimulation {
     // The policy estimates rates between its plans, so a long step needs exactly one of them.
     if (HasLongStep()) {
       cluster_.mutable_config().controller.min_plan_interval = *scenario_.flow_step;
-      flows_.SetStreamStorePeriod(kMaxStreamStoreDelay / *scenario_.flow_step);
+      flows_.DeferMinorChanges(*scenario_.flow_step);
     }
     monitor_.RecordRunStart();
     if (backup_) backup_task_.Spawn(backup_->RunBackups(workload_.duration));

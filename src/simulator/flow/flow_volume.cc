@@ -6,10 +6,18 @@
 #include <ranges>
 #include <utility>
 
+#include "base/prefetch_elements.h"
 #include "metadata/records.h"
 #include "simulator/flow/flow_parameters.h"
 
 namespace spindown::flow {
+namespace {
+
+// In one step these are about the least load for which the policy sizes the log groups.
+constexpr uint64_t kMaxQuietWriteCount = 120;
+constexpr uint64_t kMaxQuietWrittenSize = 2 * kMiB;
+
+}  // namespace
 
 bool FlowVolume::ApplyDirective(NodeId node, const VolumeDirective& directive) {
   if (directive.epoch < epoch() || is_deleted_) return false;
@@ -200,12 +208,26 @@ bool FlowVolume::EndStep(LoadTally& tally) {
   streams_.ReportLiveRecords(tally);
   const bool is_state_due = IsStateDue();
   if (is_state_due) EncodeState();
-  next_report_ = BuildReport();
-  is_report_due_ = true;
+  const bool is_urgent = !awaited_disks_.empty() || urgency_ != ReclaimUrgency::kNone;
+  is_report_due_ |= std::exchange(was_report_urgent_, is_urgent) || is_urgent || is_state_due ||
+                    !IsQuiet() ||
+                    (context_.step_count + report_.volume) % context_.quiet_report_period == 0;
+  if (is_report_due_) {
+    next_report_ = BuildReport();
+    reported_counters_ = report_.counters;
+  }
   return is_state_due;
 }
 
+bool FlowVolume::IsQuiet() const {
+  const VolumeCounters& counters = report_.counters;
+  return counters.read_count == reported_counters_.read_count &&
+         counters.write_count - reported_counters_.write_count <= kMaxQuietWriteCount &&
+         counters.written_bytes - reported_counters_.written_bytes <= kMaxQuietWrittenSize;
+}
+
 void FlowVolume::UpdateHomes(LoadTally& tally) {
+  is_report_due_ = true;
   for (size_t index = 0; index < runs_.size(); ++index) {
     bool has_completed_copy = false;
     for (FlowHome& home : runs_[index].homes) {
@@ -344,6 +366,12 @@ void FlowVolume::AdvanceCopy(FlowRun& run, FlowHome& target) {
 VolumeReport FlowVolume::TakeReport() {
   is_report_due_ = false;
   return next_report_ ? *std::exchange(next_report_, std::nullopt) : BuildReport();
+}
+
+void FlowVolume::PrefetchReport() const {
+  if (!next_report_) return;
+  PrefetchElements(next_report_->home_disks);
+  PrefetchElements(next_report_->run_read_counts);
 }
 
 VolumeReport FlowVolume::BuildReport() const {

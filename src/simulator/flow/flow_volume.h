@@ -25,6 +25,8 @@ struct ReadOutcomes {
 // It stores a change of its homes without delay. A change of its streams can wait for
 // FlowContext::stream_store_period, unless it concerns a draining node. The leader only takes
 // unions over the volumes' streams, and the hundreds of volumes of a log group have the same ones.
+// The report of a volume without reads and background work, and with few writes, can wait for
+// FlowContext::quiet_report_period.
 class FlowVolume {
  public:
   // `context` and `metadata` must outlive the volume.
@@ -62,6 +64,7 @@ class FlowVolume {
 
   const ReadOutcomes& read_outcomes() const { return read_outcomes_; }  // Of the last step.
   VolumeReport TakeReport();
+  void PrefetchReport() const;
 
  private:
   // These are in flow_volume_requests.cc.
@@ -86,6 +89,7 @@ class FlowVolume {
   void ReconcileHomes(size_t run_index);
   void ReconcileStreams();
   bool IsStateDue() const;
+  bool IsQuiet() const;
   void EncodeState();
   void StoreState();
   void IndexHomeDisks();
@@ -110,6 +114,8 @@ class FlowVolume {
   FlowStreams streams_;
   VolumeReport report_;                      // BuildReport adds the backlogs.
   std::optional<VolumeReport> next_report_;  // Set by EndStep, unless the volume has changed since.
+  VolumeCounters reported_counters_;
+  bool was_report_urgent_ = false;
   ReadOutcomes read_outcomes_;
   double offloaded_size_ = 0;
 
