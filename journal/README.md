@@ -14,6 +14,8 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 - [Failover of a manager together with the leading controller](leader-failover.md)
 - [A busy leader keeps its term](term-renewal.md)
 - [Nodes, gateways and etcd with 30,000 attached volumes](nodes-at-scale.md)
+- [Polls go through the leader](relayed-reads.md)
+- [The loss of a log host, and the cold start](loss-of-a-log-host.md)
 - [Overload is no fault](overload-is-no-fault.md)
 - [One etcd request for many volumes](metadata-batching.md)
 - [A failover time that does not depend on the volume's history](bounded-failover.md)
