@@ -93,6 +93,18 @@ TEST_F(LogPlannerTest, MixedClusterLogsOnFlashUntilThatFills) {
   }
 }
 
+TEST_F(LogPlannerTest, LossOfAMemberOfTheFirstPairKeepsTheSecondPair) {
+  StartCluster(48, 4);  // Its core has more than three nodes.
+  for (int count = 0; count < 96; ++count) read_rates_[CreateVolume(400 * kGiB)] = 10;
+  RunFor(1h);
+  const std::vector<DiskId> members = plan_.roles.log_groups.at(0).disks;
+  ASSERT_EQ(members.size(), 4);
+  cluster_.nodes.at(members[0].node).power_state = NodePowerState::kFailed;
+  RunFor(kStep);
+  EXPECT_THAT(plan_.roles.log_groups.at(0).disks,
+              testing::ElementsAre(members[2], members[3], members[1], testing::_));
+}
+
 TEST_F(LogPlannerTest, GroupKeepsItsWorkingMembersWhileTheNodesOfARackAreDeclaredFailed) {
   StartCluster(12, 4);
   for (auto& [id, node] : cluster_.nodes) node.record.rack = fmt::format("r{}", (id - 1) / 4);
