@@ -33,6 +33,7 @@ class SiteTest : public testing::TestWithParam<SiteSize> {
   SiteTest() {
     config_.node.disk_count = 2;
     config_.node.cache_size = 0;
+    config_.policy.reserves_repair_space = false;  // The volumes fill the servers.
     config_.disk.log_capacity = 256 * kMiB;
     config_.disk.extent_size = 16 * kMiB;
     config_.disk.capacity =
