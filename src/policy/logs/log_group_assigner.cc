@@ -8,11 +8,15 @@
 namespace spindown {
 namespace {
 
-// A node with a higher load would unbalance the groups, and its connections are busy anyway.
-constexpr double kMaxNodeLoad = 0.2;
 // Above this load, a group's idle volumes also leave for the groups of their nodes.
 constexpr double kMaxLoadWithIdleVolumes = 1.1;
 constexpr double kIdleWeight = 1e-4;
+
+// A node with a higher load would unbalance the groups, and its connections are busy anyway. More
+// groups can pack larger loads.
+double GetMaxNodeLoad(size_t group_count) {
+  return std::clamp(0.05 * static_cast<double>(group_count), 0.2, 0.5);
+}
 
 size_t FindLightestGroup(const std::vector<double>& group_loads) {
   return std::ranges::min_element(group_loads) - group_loads.begin();
@@ -76,8 +80,8 @@ void LogGroupAssigner::AssignNodes(const VolumeMap<Volume>& volumes, size_t grou
     if (volume.manager >= nodes_.size()) nodes_.resize(volume.manager + 1);
     nodes_[volume.manager].load += volume.load;
   }
-  const auto needs_group = [](const Node& node) {
-    return node.load > 0 && node.load <= kMaxNodeLoad;
+  const auto needs_group = [max_load = GetMaxNodeLoad(group_count)](const Node& node) {
+    return node.load > 0 && node.load <= max_load;
   };
   for (Node& node : nodes_) {
     if (node.group_index >= group_count) node.group_index.reset();

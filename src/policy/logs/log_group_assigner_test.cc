@@ -90,6 +90,16 @@ TEST_F(LogGroupAssignerTest, WritersOfANodeShareOneGroup) {
   EXPECT_EQ(AssignVolumes(), 0);
 }
 
+TEST_F(LogGroupAssignerTest, NodeWithAThirdOfAGroupUsesOneOfManyGroups) {
+  CreateIdleVolumes();
+  for (auto& [id, volume] : volumes_) {
+    if (volume.manager <= kNodeCount / 2) volume.manager = 1 + (volume.manager % 20);
+  }
+  StartWrites();
+  EXPECT_EQ(GetMaxGroupCountOfWriters(), 1);
+  EXPECT_LT(GetMaxGroupLoad(), 1.3);
+}
+
 TEST_F(LogGroupAssignerTest, WritersFollowTheirManagers) {
   CreateIdleVolumes();
   StartWrites();
