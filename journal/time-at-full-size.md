@@ -161,3 +161,11 @@ The last two rows support the explanation of the earlier tails: on a network wit
 
 Outgoing handshakes now have their own thread. The scans use the volumes of the failed node, the router considers only a volume's own gateways, and rate-limited
 handovers wait in a queue.
+
+## Third run with 30,000 volumes
+
+The questions, none of which one host can answer:
+
+1. Do the relayed polls bring etcd to one core, and do the new takeover and the accounting of unreachable servers bring the leader failover to 5 s and the shed to 20 s?
+2. Do log groups by the manager's node lower the CPU time and the packets of a request?
+3. How long do a machine's failover and a cold start take with 600 nodes, and what is busy then?
