@@ -158,9 +158,12 @@ Task<Result<bool>> ExportDirectory::ReadStoredGrant(VolumeId volume, ClientIdent
 
 Task<Result<bool>> ExportDirectory::RecheckStoredGrant(VolumeId volume, std::string client,
                                                        std::optional<Revision>& checked_revision) {
-  const Result<KeyValue> revocation = co_await polled_metadata_.Get(MakeRevocationKey(volume));
+  Result<KeyValue> revocation = co_await polled_metadata_.Get(MakeRevocationKey(volume));
   if (!revocation) co_return ForwardError(revocation);
   if (revocation->revision == checked_revision) co_return true;
+  // A read of `metadata_` can be older than that result, but not than an earlier one of its own.
+  revocation = co_await metadata_.Get(MakeRevocationKey(volume));
+  if (!revocation) co_return ForwardError(revocation);
   const Result<bool> is_granted = co_await ReadStoredGrant(volume, std::move(client));
   if (is_granted.value_or(false)) checked_revision = revocation->revision;
   co_return is_granted;

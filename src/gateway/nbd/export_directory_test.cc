@@ -10,14 +10,15 @@
 namespace spindown::nbd {
 namespace {
 
-// Fails one read.
+// Fails one read, or returns outdated entries like an etcd member after a pause.
 class FaultyStore final : public MetadataStore {
  public:
   FaultyStore(MemoryMetadataServer& server, VirtualProcess& process) : store_(server, process) {}
 
   Task<Result<KeyValue>> Get(std::string key) override {
     if (key.starts_with(VolumeRecord::kKeyPrefix)) ++volume_read_count;
-    return CountRead(store_.Get(key));
+    if (stale_entries.contains(key)) co_return stale_entries.at(key);
+    co_return co_await CountRead(store_.Get(key));
   }
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
     if (prefix == VolumeRecord::kKeyPrefix) ++volume_list_count;
@@ -30,6 +31,7 @@ class FaultyStore final : public MetadataStore {
   int read_count_before_failure = -1;
   int volume_read_count = 0;
   int volume_list_count = 0;
+  std::map<std::string, KeyValue> stale_entries;
 
  private:
   template <typename T>
@@ -68,7 +70,8 @@ class ExportDirectoryTest : public testing::Test, public FakeCluster {
   VirtualProcess process{world, "gateway:1"};
   FaultyStore store{metadata, process};
   std::unique_ptr<VolumeClient> client = MakeVolumeClient(process.runtime(), store);
-  ExportDirectory exports{world.clock(), store, store, *client};
+  MemoryMetadataStore relayed_store{metadata, process};
+  ExportDirectory exports{world.clock(), store, relayed_store, *client};
   GrantLease lease{world.clock(), /*is_required=*/true};
 };
 
@@ -107,6 +110,21 @@ TEST_F(ExportDirectoryTest, OpenExportReadsItsVolumeAgainOnlyAfterARevocation) {
   StoreGrants({});
   world.RunFor(11s);
   EXPECT_TRUE(scope.empty());
+}
+
+TEST_F(ExportDirectoryTest, StaleDirectReadDoesNotCancelARelayedRevocation) {
+  StoreGrants({"alice"});
+  TaskScope scope;
+  scope.Spawn(WatchGrant());
+  world.RunFor(1min);
+  for (const std::string& key : {MakeKey<VolumeRecord>(kVolumeId), MakeRevocationKey(kVolumeId)}) {
+    store.stale_entries[key] = metadata.Get(key);
+  }
+  StoreGrants({});
+  const int read_count = store.volume_read_count;
+  ASSERT_TRUE(world.RunUntil([&] { return store.volume_read_count > read_count; }, 11s));
+  store.stale_entries.clear();
+  EXPECT_TRUE(world.RunUntil([&] { return scope.empty(); }, 11s));
 }
 
 TEST_F(ExportDirectoryTest, RevocationFailsAWaitingHandshake) {
