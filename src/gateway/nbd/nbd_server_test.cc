@@ -263,7 +263,8 @@ TEST_F(NbdServerTest, UnsentWriteOfAClosedConnectionReleasesItsDataButKeepsTheOr
   const auto client = MakeVolumeClient(other_process.runtime(), store);
   auto connection = world.RunToCompletion(client->Open(kVolumeName)).value();
   write_delay = 2s;
-  const auto sent_write = connection->WriteZeros({0, kSectorSize});
+  // An overlapping write waits in the gateway for a write that is split.
+  const auto sent_write = connection->Write(0, Payload::FromZeros(2 * kMaxVolumeRequestSize));
   const BufferPtr buffer = Buffer::Allocate(kMiB);
   const auto unsent_write = connection->Write(0, Payload::FromBuffer(buffer, 0, kMiB));
   world.RunFor(100ms);
