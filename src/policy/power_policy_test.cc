@@ -458,7 +458,6 @@ TEST_F(PowerPolicyTest, OffloadSleepsSixtySecondsAfterTheLastRead) {
 class PowerCapTest : public PolicyFixture {
  protected:
   void StartBusyCluster(VolumeClass volume_class = VolumeClass::kStandard) {
-    config_.policy.partner_count = 1;
     StartCluster(20, 1);
     for (int index = 0; index < 7; ++index) read_rates_[CreateVolume(770 * kGiB, volume_class)] = 1;
     RunFor(1h);
@@ -491,6 +490,7 @@ TEST_F(PowerCapTest, ReserveIsHeldOnlyInItsHours) {
 }
 
 TEST_F(PowerCapTest, FailedServerIsExchangedForItsPartner) {
+  config_.policy.partner_count = 1;
   StartBusyCluster();
   cluster_.cap = {.max_machine_count = 7};
   RunFor(1min);
@@ -500,7 +500,20 @@ TEST_F(PowerCapTest, FailedServerIsExchangedForItsPartner) {
   EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
 }
 
+TEST_F(PowerCapTest, FailedServerIsExchangedForAllItsPartnersIfTheCapHasRoom) {
+  StartBusyCluster();
+  ASSERT_EQ(ListDisks(2, 1).size(), 3);
+  cluster_.cap = {.max_machine_count = 9};
+  RunFor(1min);
+  cluster_.nodes.at(GetHome(2, 0).node).power_state = NodePowerState::kFailed;
+  RunFor(1min);
+  EXPECT_EQ(CountPoweredNodes(), 9);
+  for (const DiskId disk : ListDisks(2, 1)) EXPECT_TRUE(IsPowered(disk.node));
+  for (const auto& [id, volume] : plan_.volumes) EXPECT_NE(volume.power_state, kSleeping);
+}
+
 TEST_F(PowerCapTest, DrainingLastHomeIsNotExchangedForOneThatIsOff) {
+  config_.policy.partner_count = 1;
   StartBusyCluster();
   cluster_.cap = {.max_machine_count = 7};
   RunFor(1min);
@@ -661,6 +674,7 @@ TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {
 }
 
 TEST_F(PowerCapTest, PreviewNamesWhatPreventsTheCap) {
+  config_.policy.partner_count = 1;
   StartBusyCluster(VolumeClass::kLatency);
   EXPECT_THAT(policy_->PreviewCap(cluster_, {.max_machine_count = 3}).cap_obstacle,
               testing::HasSubstr("class latency"));
