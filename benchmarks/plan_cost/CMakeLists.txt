@@ -1,3 +1,3 @@
 add_executable(plan_cost EXCLUDE_FROM_ALL main.cc)
-target_link_libraries(plan_cost PRIVATE spindown_policy)
+target_link_libraries(plan_cost PRIVATE spindown_policy spindown_allocator)
 set_target_properties(plan_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

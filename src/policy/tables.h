@@ -20,13 +20,20 @@ class IndexedTable {
     return index < values_.size() ? values_[index] : kDefaultValue<Value>;
   }
   Value& operator[](size_t index) {
-    if (index >= values_.size()) values_.resize(index + 1);
+    if (index >= values_.size()) Grow(index + 1);
     return values_[index];
   }
   auto begin() const { return values_.begin(); }
   auto end() const { return values_.end(); }
 
  private:
+  // A plan fills several tables of disks, one key after another.
+  [[gnu::noinline]] void Grow(size_t size) {
+    constexpr size_t kTypicalDiskCount = 12;
+    values_.reserve(kTypicalDiskCount);
+    values_.resize(size);
+  }
+
   boost::container::vector<Value> values_;  // Unlike std::vector, it can return a bool&.
 };
 

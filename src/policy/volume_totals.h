@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch_elements.h"
 #include "policy/tables.h"
 
 namespace spindown {
@@ -54,6 +55,9 @@ class VolumeTotals {
       for (const auto& [id, volume] : model.volumes) {
         AppendTerms(id, compute_terms(volume), /*should_store=*/!model.needs_full_plan);
       }
+      if (keys_.size() > model.volumes.size()) {
+        keys_.EraseIf([&](const auto& entry) { return !model.volumes.contains(entry.first); });
+      }
       return;
     }
     for (const auto* volume : model.updated_volumes) {
@@ -71,21 +75,34 @@ class VolumeTotals {
   const Value& operator[](Key key) const { return slots_[key].total; }
 
  private:
+  static constexpr size_t kMaxPrefetchedTermCount = 32;
+
   using Term = std::pair<VolumeId, Value>;
   struct Slot {
     Value total;
     bool has_changed = false;
+    bool is_used = false;     // It is in `used_keys_`.
     std::vector<Term> terms;  // Sorted.
   };
 
+  // Keeps the memory, because the next terms are nearly the same.
   void Clear() {
-    slots_ = {};
-    keys_.clear();
+    for (const Key key : used_keys_) {
+      Slot& slot = slots_[key];
+      slot.total = {};
+      slot.terms.clear();
+    }
+  }
+
+  Slot& GetSlot(Key key) {
+    Slot& slot = slots_[key];
+    if (!std::exchange(slot.is_used, true)) used_keys_.push_back(key);
+    return slot;
   }
 
   void AppendTerms(VolumeId id, const Terms& terms, bool should_store) {
     for (const auto& [key, value] : terms.entries_) {
-      Slot& slot = slots_[key];
+      Slot& slot = GetSlot(key);
       slot.total.Merge(value);
       if (should_store) slot.terms.emplace_back(id, value);
     }
@@ -94,6 +111,11 @@ class VolumeTotals {
 
   void ReplaceTerms(VolumeId id, const Terms& terms) {
     auto& keys = keys_[id];
+    // The searches below then wait for memory once, instead of once for each key.
+    for (const auto& [key, value] : terms.entries_) {
+      const std::vector<Term>& stored = GetSlot(key).terms;
+      if (stored.size() <= kMaxPrefetchedTermCount) PrefetchElements(stored);
+    }
     for (const Key key : keys) {
       if (std::ranges::count(terms.entries_, key, &std::pair<Key, Value>::first) > 0) continue;
       slots_[key].terms.erase(FindTerm(key, id));
@@ -127,6 +149,7 @@ class VolumeTotals {
   std::conditional_t<std::is_same_v<Key, DiskId>, DiskTable<Slot>, NodeTable<Slot>> slots_;
   VolumeMap<absl::InlinedVector<Key, 4>> keys_;  // Of the terms of each volume.
   std::vector<Key> changed_keys_;
+  std::vector<Key> used_keys_;
 };
 
 // Finds the volumes whose terms depend on a property of a disk that has changed.
