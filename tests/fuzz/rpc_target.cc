@@ -17,7 +17,7 @@ namespace {
 // Gives each optional a value and each sequence an element, so that a seed has every nested type.
 template <typename T>
 void PopulateValue(T& value) {
-  if constexpr (protobuf::Optional<T>) {
+  if constexpr (OptionalField<T>) {
     PopulateValue(value.emplace());
   } else if constexpr (requires { value.emplace_back(); }) {
     PopulateValue(value.emplace_back());
