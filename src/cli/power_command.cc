@@ -32,6 +32,7 @@ struct EmergencyOptions : PowerRequestOptions {
 
 struct ReportOptions : ClientOptions {
   std::string first_date;
+  std::optional<std::string> label_key;
   std::string last_date;
   bool should_print_csv = false;
 };
@@ -162,12 +163,30 @@ void PrintEnergyReport(const ApiJson& report) {
   }
 }
 
+void PrintLabelReport(const ApiJson& report) {
+  const auto format_kwh = [](const ApiJson& kwh) {
+    return kwh.is_null() ? "-" : fmt::format("{:.4f}", kwh.get<double>());
+  };
+  fmt::print("Energy from {} to {}, and the present volumes\n\n{}", FormatValue(report.at("from")),
+             FormatValue(report.at("to")),
+             FormatTable(report.at("labels"), {{"VALUE", "name"},
+                                               {"DISK KWH", "kwh", format_kwh},
+                                               {"TOTAL KWH", "total_kwh", format_kwh},
+                                               {"VOLUMES", "volume_count"},
+                                               {"SIZE", "size_bytes", FormatSizeValue},
+                                               {"USED", "used_bytes", FormatSizeValue}}));
+}
+
 Result<> ReportEnergy(const ReportOptions& options) {
   std::string target = "/v1/power/report?format=";
   target += options.should_print_csv ? "csv" : "json";
   if (!options.first_date.empty()) target += "&from=" + EncodeUrlComponent(options.first_date);
   if (!options.last_date.empty()) target += "&to=" + EncodeUrlComponent(options.last_date);
-  if (!options.should_print_csv) return options.CallAndPrint({.target = target}, PrintEnergyReport);
+  if (options.label_key) target += "&volumes=false&label=" + EncodeUrlComponent(*options.label_key);
+  if (!options.should_print_csv) {
+    return options.CallAndPrint({.target = target},
+                                options.label_key ? PrintLabelReport : PrintEnergyReport);
+  }
   if (options.should_print_json) {
     return MakeError(ErrorCode::kInvalidArgument, "--csv excludes --json");
   }
@@ -240,6 +259,10 @@ void AddPowerCommand(Command root) {
       .SetValueName("YYYY-MM-DD");
   report.command.AddOption("--to", report.options.last_date, "Last day, in UTC. Default: today.")
       .SetValueName("YYYY-MM-DD");
+  report.command
+      .AddOption("--by-label", report.options.label_key,
+                 "Sum energy and usage by the value of this label.")
+      .SetValueName("KEY");
   report.command.AddFlag("--csv", report.options.should_print_csv, "Print CSV.");
 
   auto policy = AddClientCommand(group, "policy", SetPolicy, "Change the power policy online.");

@@ -67,6 +67,9 @@ void PrintVolume(const ApiJson& volume) {
                                    {"Unique NBD URI", "unique_nbd_uri"},
                                    {"Size", "size_bytes", FormatSizeValue},
                                    {"Used", "used_bytes", FormatSizeValue},
+                                   {"Thin", "is_thin"},
+                                   {"Reserved", "reserved_bytes", FormatSizeValue},
+                                   {"Out of space", "is_out_of_space"},
                                    {"Snapshots", "snapshot_count"},
                                    {"Snapshot data", "snapshot_bytes", FormatSizeValue},
                                    {"Being restored", "is_restoring"},
@@ -181,6 +184,11 @@ Result<> SetVolumeClass(const VolumeOptions& options) {
                               PrintVolume);
 }
 
+Result<> SetReplicaCount(const VolumeOptions& options) {
+  return options.CallAndPrint(
+      {"PATCH", GetVolumeTarget(options.name), {{"replicas", options.replica_count}}}, PrintVolume);
+}
+
 Result<> SetVolumeLimit(const VolumeOptions& options) {
   if (!options.iops && !options.bandwidth) {
     return MakeError(ErrorCode::kInvalidArgument, "--iops or --bandwidth is required");
@@ -276,8 +284,8 @@ void AddClientArgument(ClientCommand<VolumeOptions> added) {
 
 void AddVolumeCommand(Command root) {
   const Command group = root.AddSubcommand("volume", "Manage volumes.");
-  auto create = AddNamedCommand(group, "create", CreateVolume,
-                                "Create a volume, reserve its size and print its NBD URI.");
+  auto create =
+      AddNamedCommand(group, "create", CreateVolume, "Create a volume and print its NBD URI.");
   AddSizeOption(create);
   AddClassOption(create, "--class").SetValueName("CLASS");
   create.command
@@ -285,8 +293,9 @@ void AddVolumeCommand(Command root) {
                  "Homes of each extent. A write has two copies in the logs until it is reclaimed, "
                  "also with three homes.")
       .RequireRange(2, 3);
-  create.command.AddFlag("--preallocate", create.options.should_preallocate,
-                         "Allocate every extent, so that every read reaches a disk.");
+  create.command.AddFlag(
+      "--preallocate", create.options.should_preallocate,
+      "Allocate every extent, so that every read reaches a disk. Such a volume is never thin.");
   create.command.AddFlag("--no-wait", create.options.should_return_immediately,
                          "Return before the volume's disks have spun up.");
   AddCreationOptions(create);
@@ -308,6 +317,12 @@ void AddVolumeCommand(Command root) {
   AddSizeOption(AddNamedCommand(group, "resize", ResizeVolume, "Grow a volume."));
   AddClassOption(AddNamedCommand(group, "set-class", SetVolumeClass, "Change a volume's class."),
                  "CLASS")
+      .Require();
+  auto replicas =
+      AddNamedCommand(group, "set-replicas", SetReplicaCount,
+                      "Change a volume's replica count. Its homes follow in the background.");
+  replicas.command.AddOption("COUNT", replicas.options.replica_count, "Homes of each extent.")
+      .RequireRange(2, 3)
       .Require();
   auto limit = AddNamedCommand(group, "set-limit", SetVolumeLimit,
                                "Limit the sum of a volume's reads and writes. 0 removes a limit.");

@@ -54,6 +54,7 @@ struct VolumeUpdate {
   std::optional<uint64_t> bandwidth_limit;
   std::optional<bool> is_restoring;
   LabelChanges labels;
+  std::optional<uint32_t> replica_count;
 };
 
 enum class NodeAction : uint8_t {

@@ -72,6 +72,7 @@ struct VolumeLedgerName {
   VolumeId id = 0;
   std::string name;
   std::optional<int64_t> end_day;  // The volume was deleted, and has no account after this day.
+  std::string labels;              // The last ones, as "KEY=VALUE" lines.
 };
 
 // Keyed by VolumeEnergyRecord::index: the name of each volume that has an account on any day.

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "controller/api/representations.h"
 #include "controller/api/request_reader.h"
 #include "controller/api/route.h"
+#include "controller/volumes/volume_labels.h"
 
 namespace spindown {
 namespace {
@@ -28,6 +30,7 @@ struct ReportQuery {
   Day last_day;
   bool is_csv = false;
   bool omits_volumes = false;
+  std::string label_key;
 };
 
 Result<Day> ParseDay(std::string_view text) {
@@ -42,6 +45,12 @@ std::string FormatDay(Day day) {
   return absl::FormatCivilTime(kUnixEpochDay + day.time_since_epoch().count());
 }
 
+Result<std::string> ParseLabelKey(std::string_view text) {
+  std::vector<VolumeLabel> labels;
+  SPINDOWN_RETURN_IF_ERROR(ApplyLabelChanges({{std::string(text), ""}}, labels));
+  return std::string(text);
+}
+
 Result<ReportQuery> ParseReportQuery(const HttpTarget& target, WallTime now) {
   ReportQuery query;
   const Day today = std::chrono::floor<std::chrono::days>(now);
@@ -52,6 +61,8 @@ Result<ReportQuery> ParseReportQuery(const HttpTarget& target, WallTime now) {
   SPINDOWN_ASSIGN_OR_RETURN(query.is_csv, ReadQuerySwitch(target, "format", "json", "csv"));
   SPINDOWN_ASSIGN_OR_RETURN(query.omits_volumes,
                             ReadQuerySwitch(target, "volumes", "true", "false"));
+  SPINDOWN_ASSIGN_OR_RETURN(query.label_key,
+                            ReadQueryParameter(target, "label", std::string(), ParseLabelKey));
   if (query.first_day <= query.last_day) return query;
   return MakeError(ErrorCode::kInvalidArgument, "the first day, {}, is after the last day, {}",
                    FormatDay(query.first_day), FormatDay(query.last_day));
@@ -100,6 +111,53 @@ ApiJson DescribeCauses(const EnergyReport& report) {
   return rows;
 }
 
+// Returns the kWh of whole servers for each joule of the volumes' disks. The chassis and the empty
+// disks are thus divided in proportion to the disk energy.
+double ComputeServerFactor(const EnergyReport& report) {
+  double server_joules = 0;
+  double volume_joules = 0;
+  for (const auto& [node, energy] : report.servers) server_joules += energy.joules;
+  for (const auto& [id, volume] : report.volumes) volume_joules += volume.energy.joules;
+  return volume_joules > 0 ? server_joules / volume_joules / kJoulesPerKilowattHour : 0;
+}
+
+ApiJson DescribeSharedEnergy(const std::string& name, const Energy& energy, double server_factor) {
+  ApiJson row = DescribeEnergy(name, energy);
+  row["total_kwh"] =
+      energy.baseline_joules > 0 ? ApiJson(energy.joules * server_factor) : ApiJson();
+  return row;
+}
+
+// By value. The row of the volumes without the label has an empty name.
+ApiJson DescribeLabelEnergies(const ClusterState& cluster, const EnergyReport& report,
+                              std::string_view key) {
+  struct Sum {
+    Energy energy;
+    uint64_t volume_count = 0;
+    uint64_t size = 0;
+    uint64_t used_size = 0;
+  };
+  std::map<std::string, Sum> sums;
+  for (const auto& [id, volume] : report.volumes) {
+    Sum& sum = sums[std::string(volume.FindLabel(key).value_or(""))];
+    sum.energy.Add(volume.energy);
+    const VolumeEntry* const entry = cluster.FindVolume(id);
+    if (entry == nullptr) continue;
+    ++sum.volume_count;
+    sum.size += entry->record().size;
+    sum.used_size += entry->observation.report.allocated_size;
+  }
+  const double server_factor = ComputeServerFactor(report);
+  ApiJson rows = ApiJson::array();
+  for (const auto& [value, sum] : sums) {
+    rows.push_back(DescribeSharedEnergy(value, sum.energy, server_factor));
+    rows.back()["volume_count"] = sum.volume_count;
+    rows.back()["size_bytes"] = sum.size;
+    rows.back()["used_bytes"] = sum.used_size;
+  }
+  return rows;
+}
+
 // By name. Of the volumes that have had one name, the existing one is last.
 ApiJson DescribeVolumeEnergies(const EnergyReport& report) {
   std::vector<const VolumeEnergy*> volumes;
@@ -108,30 +166,49 @@ ApiJson DescribeVolumeEnergies(const EnergyReport& report) {
   std::ranges::stable_sort(volumes, {}, [](const VolumeEnergy* volume) {
     return std::pair(std::string_view(volume->name), !volume->is_deleted);
   });
+  const double server_factor = ComputeServerFactor(report);
   ApiJson rows = ApiJson::array();
   for (const VolumeEnergy* const volume : volumes) {
-    rows.push_back(DescribeEnergy(volume->name, volume->energy));
+    rows.push_back(DescribeSharedEnergy(volume->name, volume->energy, server_factor));
     rows.back()["is_deleted"] = volume->is_deleted;
   }
   return rows;
 }
 
-ApiJson DescribeReport(const ReportQuery& query, const EnergyReport& report) {
+ApiJson DescribeReport(const ClusterState& state, const ReportQuery& query,
+                       const EnergyReport& report) {
   Energy cluster;
   ApiJson servers = ApiJson::array();
   for (const auto& [node, energy] : report.servers) {
     cluster.Add(energy);
     servers.push_back(DescribeServerEnergy(FormatNodeName(node), energy));
   }
-  return {{"from", FormatDay(query.first_day)},
-          {"to", FormatDay(query.last_day)},
-          {"baseline_note", kBaselineNote},
-          {"cluster", DescribeServerEnergy("cluster", cluster)},
-          {"disks", DescribeEnergy("disks", report.disks)},
-          {"causes", DescribeCauses(report)},
-          {"are_causes_estimated", report.estimated_disk_joules > 0},
-          {"servers", std::move(servers)},
-          {"volumes", DescribeVolumeEnergies(report)}};
+  return {
+      {"from", FormatDay(query.first_day)},
+      {"to", FormatDay(query.last_day)},
+      {"baseline_note", kBaselineNote},
+      {"cluster", DescribeServerEnergy("cluster", cluster)},
+      {"disks", DescribeEnergy("disks", report.disks)},
+      {"causes", DescribeCauses(report)},
+      {"are_causes_estimated", report.estimated_disk_joules > 0},
+      {"servers", std::move(servers)},
+      {"volumes", query.omits_volumes ? ApiJson::array() : DescribeVolumeEnergies(report)},
+      {"labels", query.label_key.empty() ? ApiJson::array()
+                                         : DescribeLabelEnergies(state, report, query.label_key)}};
+}
+
+std::string FormatLabelCsv(const ApiJson& report) {
+  std::string csv = "value,kwh,total_kwh,volume_count,size_bytes,used_bytes\n";
+  for (const ApiJson& row : report["labels"]) {
+    const auto get_kwh = [&](const char* field) {
+      return row[field].is_null() ? 0 : row[field].get<double>();
+    };
+    csv += fmt::format("\"{}\",{:.6f},{:.6f},{},{},{}\n",
+                       absl::StrReplaceAll(row["name"].get<std::string>(), {{"\"", "\"\""}}),
+                       get_kwh("kwh"), get_kwh("total_kwh"), row["volume_count"].dump(),
+                       row["size_bytes"].dump(), row["used_bytes"].dump());
+  }
+  return csv;
 }
 
 // Names contain no character that needs quoting.
@@ -159,11 +236,15 @@ Task<Result<HttpResponse>> GetReport(const ApiCall& call) {
   const Result<ReportQuery> query =
       ParseReportQuery(call.target, leader.environment().clock().GetWallTime());
   if (!query) co_return ForwardError(query);
-  const Result<EnergyReport> report =
-      co_await leader.BuildEnergyReport(query->first_day, query->last_day, !query->omits_volumes);
+  const Result<EnergyReport> report = co_await leader.BuildEnergyReport(
+      query->first_day, query->last_day, !query->omits_volumes || !query->label_key.empty());
   if (!report) co_return ForwardError(report);
-  const ApiJson body = DescribeReport(*query, *report);
-  co_return query->is_csv ? MakeApiResponse("text/csv", FormatCsv(body)) : MakeApiResponse(body);
+  const Result<Leader*> current_leader = call.GetLeader();
+  if (!current_leader) co_return ForwardError(current_leader);
+  const ApiJson body = DescribeReport((*current_leader)->cluster(), *query, *report);
+  if (!query->is_csv) co_return MakeApiResponse(body);
+  co_return MakeApiResponse("text/csv",
+                            query->label_key.empty() ? FormatCsv(body) : FormatLabelCsv(body));
 }
 
 Result<ApiJson> ViewPower(const Leader& leader, const ApiCall& /*call*/) {

@@ -205,6 +205,7 @@ Result<Future<Result<>>> PatchVolume(Leader& leader, const ApiCall& call) {
   reader.ReadOptional("class", update.volume_class);
   reader.ReadOptional("is_restoring", update.is_restoring);
   reader.ReadOptional("labels", update.labels);
+  reader.ReadOptional("replicas", update.replica_count);
   reader.ReadOptional("iops_limit", update.iops_limit);
   reader.ReadOptional("bandwidth_limit_bytes", update.bandwidth_limit);
   SPINDOWN_RETURN_IF_ERROR(reader.Finish());

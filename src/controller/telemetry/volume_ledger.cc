@@ -1,6 +1,7 @@
 #include "controller/telemetry/volume_ledger.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "controller/state/time_slicer.h"
 #include "policy/tables.h"
@@ -13,6 +14,12 @@ constexpr uint32_t kPageSize = VolumeEnergyRecord::kMaxVolumeCount;
 std::string FormatDayPrefix(int64_t day) { return fmt::format("{:03}/", day % kEnergyDayCount); }
 
 uint64_t ToMillijoules(double joules) { return std::llround(std::max(joules, 0.0) * 1000); }
+
+std::string FormatLabels(const VolumeRecord& volume) {
+  std::string text;
+  for (const auto& [key, value] : volume.labels) text.append(key).append("=").append(value) += '\n';
+  return text;
+}
 
 // Calls visit(id, energy) for each account.
 template <typename Visitor>
@@ -29,13 +36,24 @@ void VisitAccounts(const VolumeEnergyRecord& page, Visitor visit) {
 
 }  // namespace
 
+std::optional<std::string_view> VolumeEnergy::FindLabel(std::string_view key) const {
+  for (const auto line : std::views::split(labels, '\n')) {
+    const std::string_view label(line);
+    if (label.substr(0, label.find('=')) == key && label.size() > key.size()) {
+      return label.substr(key.size() + 1);
+    }
+  }
+  return std::nullopt;
+}
+
 std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const VolumeRecord& volume) {
   std::map<DiskId, double> shares;
   for (const RunPlacement& run : volume.runs) {
     for (const DiskId disk : run.disks) {
       const std::vector<DiskOccupancy>& occupancy = cluster.GetNode(disk.node).occupancy;
-      if (disk.index >= occupancy.size()) continue;
-      shares[disk] += static_cast<double>(run.range.length) / occupancy[disk.index].placed_bytes;
+      if (disk.index >= occupancy.size() || run.GetReservedSize() == 0) continue;
+      shares[disk] +=
+          static_cast<double>(run.GetReservedSize()) / occupancy[disk.index].placed_bytes;
     }
   }
   return shares;
@@ -109,11 +127,15 @@ Task<Result<>> VolumeLedger::AddAndSave(std::map<NodeId, std::vector<Energy>> di
   for (auto entry = cluster_.volumes().begin(); entry != cluster_.volumes().end();) {
     const VolumeId id = entry->first;
     const VolumeRecord& record = entry->second.record();
-    if (names_[id].name != record.name) AddName(id, record.name);
+    std::string labels = FormatLabels(record);
+    if (const VolumeLedgerName& known = names_[id];
+        known.name != record.name || known.labels != labels) {
+      AddName(id, record.name, std::move(labels));
+    }
     Energy& energy = accounts_[id];
     for (const RunPlacement& run : record.runs) {
       for (const DiskId disk : run.disks) {
-        energy.Add(std::as_const(byte_energies)[disk], static_cast<double>(run.range.length));
+        energy.Add(std::as_const(byte_energies)[disk], static_cast<double>(run.GetReservedSize()));
       }
     }
     if (slicer.ShouldYield()) {
@@ -139,6 +161,7 @@ Task<Result<>> VolumeLedger::AddStoredDay(int64_t day, std::map<VolumeId, Volume
       if (!is_new) return;
       if (const auto name = names_.find(id); name != names_.end()) {
         entry->second.name = name->second.name;
+        entry->second.labels = name->second.labels;
       }
       entry->second.is_deleted = cluster_.FindVolume(id) == nullptr;
     });
@@ -147,8 +170,8 @@ Task<Result<>> VolumeLedger::AddStoredDay(int64_t day, std::map<VolumeId, Volume
   co_return {};
 }
 
-void VolumeLedger::AddName(VolumeId id, std::string name) {
-  names_[id] = {id, std::move(name)};
+void VolumeLedger::AddName(VolumeId id, std::string name, std::string labels) {
+  names_[id] = {.id = id, .name = std::move(name), .labels = std::move(labels)};
   unsaved_name_pages_.insert(id / kPageSize);
 }
 

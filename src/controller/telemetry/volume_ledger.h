@@ -14,14 +14,18 @@ struct VolumeEnergy {
   std::string name;
   bool is_deleted = false;
   Energy energy;
+  std::string labels;  // See VolumeLedgerName.
+
+  // Returns nothing if the volume lacks that label.
+  std::optional<std::string_view> FindLabel(std::string_view key) const;
 };
 
 // Returns the volume's fraction of the placed bytes of each disk that it is placed on.
 std::map<DiskId, double> GetDiskShares(const ClusterState& cluster, const VolumeRecord& volume);
 
 // The volumes' part of the EnergyLedger. It stores about 10 bytes for each volume and day, and each
-// name once, in values of bounded size. Days count from 1970. Calls must not overlap, except
-// AddStoredDay.
+// name with its labels once, in values of bounded size. Days count from 1970. Calls must not
+// overlap, except AddStoredDay.
 class VolumeLedger {
  public:
   VolumeLedger(Clock& clock, LeaderStore& store, const ClusterState& cluster)
@@ -41,7 +45,7 @@ class VolumeLedger {
  private:
   using Accounts = std::map<VolumeId, Energy>;
 
-  void AddName(VolumeId id, std::string name);
+  void AddName(VolumeId id, std::string name, std::string labels = "");
   Task<Result<>> SaveNames();
   Task<Result<>> SaveAccounts(int64_t day, const Accounts& accounts);
 
