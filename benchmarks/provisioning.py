@@ -26,6 +26,10 @@ COMMANDS = {
     "snapshot": "snapshot create b{0}@base",
     "clone": "volume clone b{0}@base c{0} --idempotency-key={0}",
     "snapshot of the clone": "snapshot create c{0}@first --wait=600",
+    "set replicas": "volume set-replicas b{0} 3",
+    "latency of a volume": "volume latency v1 --from=24h",
+    "slowest volumes": "volume latency",
+    "energy by label": "power report --by-label=tenant",
 }
 
 

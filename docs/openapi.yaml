@@ -265,7 +265,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: updateVolume
-      summary: Grow a volume, or change its class, its limits or its labels.
+      summary: Grow a volume, or change its class, its replica count, its limits or its labels.
       x-role: administrator
       requestBody:
         required: true
@@ -1023,6 +1023,10 @@ paths:
           in: query
           description: With false, the array `volumes` is empty.
           schema: {type: boolean, default: true}
+        - name: label
+          in: query
+          description: A key. It fills the array `labels`, and a CSV then has only those rows.
+          schema: {type: string}
       responses:
         "200":
           description: Success.
@@ -1247,6 +1251,9 @@ components:
       properties:
         total_bytes: {type: integer, description: Space for homes on the disks in service.}
         placed_bytes: {type: integer, description: Space that all replicas reserve.}
+        provisioned_bytes: {type: integer, description: placed_bytes if every thin volume were full.}
+        overcommit_ratio: {type: number}
+        out_of_space_volume_count: {type: integer}
         unlisted_bytes: {type: integer, description: The part of placed_bytes that no volume lists.}
         unlisted_volume_count: {type: integer}
         max_volume_bytes: {type: integer, description: A new volume of two replicas fits up to it.}
@@ -1398,6 +1405,7 @@ components:
       properties:
         labels: {$ref: "#/components/schemas/LabelChanges"}
         size_bytes: {type: integer, description: At least the current size.}
+        replicas: {enum: [2, 3], description: The homes follow in the background.}
         is_restoring: {type: boolean}
         iops_limit: {type: integer, minimum: 0, description: Requests per second. 0 is no limit.}
         bandwidth_limit_bytes:
@@ -1449,6 +1457,9 @@ components:
         iops_limit: {type: integer, description: Requests per second. 0 is no limit.}
         bandwidth_limit_bytes: {type: integer, description: Per second. 0 is no limit.}
         used_bytes: {type: integer, description: Of the extents that have been written.}
+        is_thin: {type: boolean}
+        reserved_bytes: {type: integer, description: "For one replica, without snapshots."}
+        is_out_of_space: {type: boolean, description: A write to a new chunk can fail.}
         snapshot_count: {type: integer}
         snapshot_bytes: {type: integer, description: Of the units that changed after a snapshot.}
         snapshot_reserved_bytes: {type: integer, description: The space placed for snapshot_bytes.}
@@ -1841,6 +1852,10 @@ components:
         from: {type: string, format: date}
         to: {type: string, format: date}
         baseline_note: {type: string}
+        labels:
+          type: array
+          description: By the last value of the label. An empty name stands for no value.
+          items: {$ref: "#/components/schemas/Energy"}
         cluster: {$ref: "#/components/schemas/Energy"}
         disks: {$ref: "#/components/schemas/Energy"}
         causes:
@@ -1869,5 +1884,11 @@ components:
         kwh: {type: [number, "null"], description: Null if nothing was metered.}
         estimated_baseline_kwh: {type: [number, "null"]}
         estimated_saving_percent: {type: [number, "null"]}
+        total_kwh:
+          type: [number, "null"]
+          description: Only for volumes and labels. With their share of the chassis and empty disks.
+        volume_count: {type: integer, description: "Only for labels, like the sizes. At present."}
+        size_bytes: {type: integer}
+        used_bytes: {type: integer}
         is_deleted: {type: boolean, description: Only for volumes. A later one can have its name.}
         unmetered_hours: {type: number, description: Only for servers and their sum.}

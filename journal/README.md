@@ -28,6 +28,7 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 ## Request path
 
 - [Measuring the phases of a request](request-phases.md)
+- [A latency history for each volume](latency-history.md)
 - [Fewer hops in a read](read-hops.md)
 - [CPU time and packets of a request](cpu-time-of-a-request.md)
 - [What release 0.4.0 costs without disk delays](passthrough-cost-of-0.4.0.md)
@@ -85,6 +86,7 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 ## Failures and repair
 
 - [Homes hold extents](homes-hold-extents.md)
+- [Thin volumes](thin-volumes.md)
 - [The target of a copy reads from the source](direct-copy.md)
 - [Reclaim to a replacement home, and the revert of a repair](replacement-homes.md)
 - [Home format 3](home-format.md)

@@ -109,7 +109,10 @@ function renderStorage({ nodes, volume_summary, repair, capacity }, samples) {
   renderCard(
     "capacity",
     `${formatPercent(capacity.placed_bytes / (capacity.total_bytes || 1))} reserved`,
-    `${formatBytes(capacity.placed_bytes)} of ${formatBytes(capacity.total_bytes)}, with replicas`,
+    `${formatBytes(capacity.placed_bytes)} of ${formatBytes(capacity.total_bytes)}, with replicas` +
+      (capacity.provisioned_bytes > capacity.placed_bytes
+        ? `; ${formatBytes(capacity.provisioned_bytes)} provisioned`
+        : ""),
     capacity.placed_bytes > MAX_PLACED_FRACTION * capacity.total_bytes,
   );
   renderCard(

@@ -102,6 +102,7 @@ function renderDetails(volume, explanation) {
     ["Status", describeProgress(volume)],
     ["Last woken by", explanation.last_wake_reason],
     ["Volume", `${formatBytes(volume.size_bytes)}, ${volume.class}, managed by ${volume.manager}`],
+    ["Thin", volume.is_thin && `${formatBytes(volume.reserved_bytes)} reserved`],
     ["Power", `${formatWatts(watts)}; ${formatWatts(always_on_watts)} if always on`],
   ];
   renderTable("volume-facts", facts.filter(([, text]) => text));

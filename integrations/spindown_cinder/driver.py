@@ -152,6 +152,9 @@ class SpindownDriver(driver.VolumeDriver):
         status = self._api.call("GET", "/v1/status?cached=true&volume_limit=1")
         capacity = status["capacity"]
         protocol = self.configuration.spindown_protocol
+        is_thin = capacity["overcommit_ratio"] > 1
+        unreserved_bytes = max(capacity["total_bytes"] - capacity["placed_bytes"], 0)
+        free_bytes = unreserved_bytes // 2 if is_thin else capacity["max_volume_bytes"]
         # The capacities are those of volumes with two replicas.
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "spindown",
@@ -159,11 +162,12 @@ class SpindownDriver(driver.VolumeDriver):
             "driver_version": self.VERSION,
             "storage_protocol": STORAGE_PROTOCOLS[protocol],
             "total_capacity_gb": capacity["total_bytes"] // 2 // GIB,
-            "free_capacity_gb": capacity["max_volume_bytes"] // GIB,
-            "provisioned_capacity_gb": capacity["placed_bytes"] // 2 // GIB,
+            "free_capacity_gb": free_bytes // GIB,
+            "provisioned_capacity_gb": capacity["provisioned_bytes"] // 2 // GIB,
             "reserved_percentage": self.configuration.safe_get("reserved_percentage"),
-            "thick_provisioning_support": True,
-            "thin_provisioning_support": False,
+            "thick_provisioning_support": not is_thin,
+            "thin_provisioning_support": is_thin,
+            "max_over_subscription_ratio": capacity["overcommit_ratio"],
             "QoS_support": True,
             "multiattach": False,
             "sparse_copy_volume": True,

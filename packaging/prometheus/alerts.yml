@@ -133,6 +133,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Volumes reserve over 85% of the disks in service.
+      - alert: SpindownThinSpaceLow
+        expr: >-
+          spindown_placed_bytes > 0.7 * spindown_capacity_bytes
+          and spindown_provisioned_bytes > spindown_capacity_bytes
+          and spindown_provisioned_bytes > spindown_placed_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Thin volumes reserve over 70% of the disks, and can fill them.
+      - alert: SpindownVolumeOutOfSpace
+        expr: spindown_out_of_space_volumes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Writes to thin volumes can fail for lack of space.
       - alert: SpindownScheduledSnapshotFailed
         expr: spindown_schedule_failed_volumes > 0
         for: 5m

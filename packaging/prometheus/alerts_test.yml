@@ -241,6 +241,26 @@ tests:
             exp_annotations: {summary: "Volumes reserve over 85% of the disks in service."}
   - interval: 1m
     input_series:
+      - {series: 'spindown_capacity_bytes', values: 100x30}
+      - {series: 'spindown_provisioned_bytes', values: 150x30}
+      - {series: 'spindown_placed_bytes', values: 60x9 75x20}
+      - {series: 'spindown_out_of_space_volumes', values: 0x19 2x10}
+    alert_rule_test:
+      - {alertname: SpindownThinSpaceLow, eval_time: 14m}
+      - alertname: SpindownThinSpaceLow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Thin volumes reserve over 70% of the disks, and can fill them.
+      - {alertname: SpindownVolumeOutOfSpace, eval_time: 19m}
+      - alertname: SpindownVolumeOutOfSpace
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Writes to thin volumes can fail for lack of space."}
+  - interval: 1m
+    input_series:
       - {series: 'spindown_etcd_member_up{member="m1"}', values: 1x9 0x9}
     alert_rule_test:
       - {alertname: SpindownEtcdMemberDown, eval_time: 14m}

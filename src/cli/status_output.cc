@@ -85,9 +85,13 @@ std::string FormatCapacity(const ApiJson& capacity) {
           ? ""
           : fmt::format(" and {} of unlisted data; see `spindown unlisted list`",
                         FormatSizeValue(capacity.at("unlisted_bytes")));
-  return fmt::format("{} of {} reserved, including replicas{}",
+  const ApiJson provisioned = capacity.value("provisioned_bytes", capacity.at("placed_bytes"));
+  const std::string thin = provisioned == capacity.at("placed_bytes")
+                               ? ""
+                               : fmt::format("; {} provisioned", FormatSizeValue(provisioned));
+  return fmt::format("{} of {} reserved, including replicas{}{}",
                      FormatSizeValue(capacity.at("placed_bytes")),
-                     FormatSizeValue(capacity.at("total_bytes")), unlisted);
+                     FormatSizeValue(capacity.at("total_bytes")), unlisted, thin);
 }
 
 std::string FormatHeadroom(const ApiJson& capacity) {

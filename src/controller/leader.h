@@ -33,6 +33,7 @@
 #include "controller/volumes/connection_service.h"
 #include "controller/volumes/manager_assigner.h"
 #include "controller/volumes/repair_scheduler.h"
+#include "controller/volumes/reservation_service.h"
 #include "controller/volumes/sleep_service.h"
 #include "controller/volumes/snapshot_scheduler.h"
 #include "controller/volumes/snapshot_service.h"
@@ -185,6 +186,7 @@ class Leader {
   // The samples that nodes and gateways have reported in this term.
   const RequestProfile& profile() const { return profile_; }
   const SnapshotScheduler& snapshot_scheduler() const { return snapshot_scheduler_; }
+  const ReservationService& reservations() const { return reservations_; }
   const UnlistedService& unlisted() const { return unlisted_; }
   const EvacuationService& evacuations() const { return evacuations_; }
   const StandbyRegistry& standbys() const { return standbys_; }
@@ -265,6 +267,7 @@ class Leader {
                              planner_,     volumes_, connections_};
   SnapshotScheduler snapshot_scheduler_{environment_, store_,  events_,
                                         cluster_,     limits_, snapshots_};
+  ReservationService reservations_{environment_, store_, events_, cluster_, planner_};
   UnlistedService unlisted_{environment_, store_, events_, cluster_, planner_, view_, creator_};
   SleepService sleeps_{environment_, store_, cluster_, planner_, view_, heartbeats_};
   EvacuationService evacuations_{environment_, store_,  events_, cluster_,

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/byte_ranges.h"
+#include "base/payload_cursor.h"
 #include "device/disk_profile.h"
 #include "device/read_batch.h"
 #include "extent_store/home_copy.h"
@@ -165,7 +166,7 @@ class DiskExtentStore final : public ExtentStore {
 
   Result<> ValidateReference(const HomeReference& home) const {
     if (home.disk_index < disks_.size() && home.run.length > 0 &&
-        IsValidRange(home.run, {0, UINT64_MAX})) {
+        IsValidRange(home.run, {0, UINT64_MAX}) && home.chunk_size % kSectorSize == 0) {
       return {};
     }
     return MakeError(ErrorCode::kInvalidArgument, "invalid home with disk_index={} and run {}+{}",
@@ -226,6 +227,7 @@ class DiskExtentStore final : public ExtentStore {
 
   Task<Result<DataResponse>> ReadRanges(HomeDisk& disk, LocalHome& home,
                                         const ReadHomeRequest& request) {
+    const uint64_t unmap_count = home.unmap_count;
     ByteRanges device_ranges;
     uint64_t size = 0;
     for (const ByteRange range : request.ranges) {
@@ -234,7 +236,7 @@ class DiskExtentStore final : public ExtentStore {
         probes_.RecordHit("extent_store.read_waits_for_lower_epoch");
         co_await home.active_write_completed.Wait();
       }
-      home.MapRange(range, [&](ByteRange part) { device_ranges.push_back(part); });
+      home.VisitParts(range, [&](ByteRange part) { device_ranges.push_back(part); });
       size += range.length;
     }
     const Result<> valid = ValidateReadSize(size, kMaxMessageSize);
@@ -242,7 +244,10 @@ class DiskExtentStore final : public ExtentStore {
     const DataAccess access{MakeReadContext(request, clock_.GetTime()), home.entry.is_preallocated};
     const bool is_reserved = home.stage == LocalHome::Stage::kReserved;
     Result<Payload> data;
-    if (!is_reserved) {
+    if (home.entry.chunk_size != 0) {
+      data = co_await ReadThinParts(disk, std::move(device_ranges), access);
+      if (home.unmap_count != unmap_count) co_return co_await ReadRanges(disk, home, request);
+    } else if (!is_reserved) {
       data = co_await disk.data().Read(std::move(device_ranges), access);
     } else if (access.is_preallocated) {
       for (ByteRange& range : device_ranges) range = AlignOutward(range, disk.data().GetUnitSize());
@@ -258,6 +263,20 @@ class DiskExtentStore final : public ExtentStore {
     if (!data) co_return ForwardError(data);
     if (is_reserved) co_return MakeZeroResponse(request);
     co_return DataResponse{.data = *std::move(data), .takes_appends = disk.device().TakesAppends()};
+  }
+
+  static Task<Result<Payload>> ReadThinParts(HomeDisk& disk, ByteRanges parts, DataAccess access) {
+    ByteRanges mapped_parts;
+    std::ranges::copy_if(parts, std::back_inserter(mapped_parts), IsMapped);
+    const bool is_all_mapped = mapped_parts.size() == parts.size();
+    Result<Payload> mapped_data = co_await disk.data().Read(std::move(mapped_parts), access);
+    if (!mapped_data || is_all_mapped) co_return mapped_data;
+    Payload data;
+    PayloadCursor cursor(*mapped_data);
+    for (const ByteRange part : parts) {
+      data.Append(IsMapped(part) ? cursor.Take(part.length) : Payload::FromZeros(part.length));
+    }
+    co_return data;
   }
 
   // Opens the home of a request for one `range` of at most `max_length`.
@@ -321,11 +340,11 @@ class DiskExtentStore final : public ExtentStore {
     co_return copy.response;
   }
 
-  Task<Result<>> ApplyCopy(ChecksummedDevice& device, LocalHome& home, CopyOperation& copy,
+  Task<Result<>> ApplyCopy(HomeDisk& disk, LocalHome& home, CopyOperation& copy,
                            DataAccess access) {
     const ManagerHeader header = copy.request.header;
     const auto write_pieces = [&](std::vector<WritePiece> pieces) {
-      return WriteOwnedPieces(device, home, header, std::move(pieces), access);
+      return WriteOwnedPieces(disk, home, header, std::move(pieces), access);
     };
     const auto is_superseded = [&] {
       return home.is_dropped || !fence_.IsAdmitted(header) ||
@@ -338,9 +357,9 @@ class DiskExtentStore final : public ExtentStore {
     co_return {};
   }
 
-  Task<Result<>> WriteOwnedPieces(ChecksummedDevice& device, LocalHome& home, ManagerHeader header,
+  Task<Result<>> WriteOwnedPieces(HomeDisk& disk, LocalHome& home, ManagerHeader header,
                                   std::vector<WritePiece> pieces, DataAccess access) {
-    co_return co_await WritePieces(device, home, header, pieces, access);
+    co_return co_await WritePieces(disk, home, header, pieces, access);
   }
 
   // `copy` supplies further pieces.
@@ -409,10 +428,10 @@ class DiskExtentStore final : public ExtentStore {
                             home.entry.is_preallocated,
                             is_partial};
     if (status) {
-      status = co_await WritePieces(disk.data(), home, request.header, request.pieces, access);
+      status = co_await WritePieces(disk, home, request.header, request.pieces, access);
     }
-    if (status && copy != nullptr) status = co_await ApplyCopy(disk.data(), home, *copy, access);
-    if (status) status = co_await ZeroRanges(disk.data(), home, request, access);
+    if (status && copy != nullptr) status = co_await ApplyCopy(disk, home, *copy, access);
+    if (status) status = co_await ZeroRanges(disk, home, request, access);
     if (status) status = co_await fence_.Admit(request.header);
     if (status && request.completes_home && home.entry.is_incomplete &&
         home.entry.scrub.damaged_range.length > 0) {
@@ -428,7 +447,7 @@ class DiskExtentStore final : public ExtentStore {
     co_return status;
   }
 
-  Task<Result<>> WritePieces(ChecksummedDevice& device, LocalHome& home, ManagerHeader header,
+  Task<Result<>> WritePieces(HomeDisk& disk, LocalHome& home, ManagerHeader header,
                              std::span<WritePiece> pieces, DataAccess access) {
     if (!std::ranges::is_sorted(pieces, {}, &WritePiece::offset)) {
       std::ranges::sort(pieces, {}, &WritePiece::offset);
@@ -438,10 +457,12 @@ class DiskExtentStore final : public ExtentStore {
       remaining = remaining.subspan(batch.size());
       const ByteRange range{batch.front().offset,
                             GetRange(batch.back()).end() - batch.front().offset};
-      Result<> status = co_await fence_.Admit(header);
+      Result<> status;
+      if (home.entry.chunk_size != 0) status = co_await disk.MapChunks(home, batch, access.context);
+      if (status) status = co_await fence_.Admit(header);
       if (!status) co_return status;
       status = co_await TrackWrite(home, header.epoch, range,
-                                   device.Write(MapPieces(home, batch), access));
+                                   disk.data().Write(MapPieces(home, batch), access));
       if (!status) co_return status;
     }
     co_return {};
@@ -453,25 +474,27 @@ class DiskExtentStore final : public ExtentStore {
     device_pieces.reserve(pieces.size());
     for (const WritePiece& piece : pieces) {
       uint64_t offset = 0;
-      home.MapRange(GetRange(piece), [&](ByteRange part) {
-        device_pieces.push_back({part.offset, piece.data.Slice(offset, part.length)});
+      home.VisitParts(GetRange(piece), [&](ByteRange part) {
+        if (IsMapped(part)) {
+          device_pieces.push_back({part.offset, piece.data.Slice(offset, part.length)});
+        }
         offset += part.length;
       });
     }
     return device_pieces;
   }
 
-  Task<Result<>> ZeroRanges(ChecksummedDevice& device, LocalHome& home,
-                            const WriteHomeRequest& request, DataAccess access) {
+  Task<Result<>> ZeroRanges(HomeDisk& disk, LocalHome& home, const WriteHomeRequest& request,
+                            DataAccess access) {
     // Each write of partial units takes a journal record, so those of all ranges share one write.
     std::vector<WritePiece> partial_units;
     std::vector<ByteRange> whole_units;
     whole_units.reserve(request.zero_ranges.size());
     for (const ByteRange range : request.zero_ranges) {
-      whole_units.push_back(device.SplitZeroRange(range, partial_units));
+      whole_units.push_back(disk.data().SplitZeroRange(range, partial_units));
     }
     const Result<> written =
-        co_await WritePieces(device, home, request.header, partial_units, access);
+        co_await WritePieces(disk, home, request.header, partial_units, access);
     if (!written) co_return written;
     for (const ByteRange range : whole_units) {
       ByteRanges parts;
@@ -479,11 +502,13 @@ class DiskExtentStore final : public ExtentStore {
       for (const ByteRange part : parts) {
         Result<> status = co_await fence_.Admit(request.header);
         if (!status) co_return status;
-        status = co_await TrackWrite(home, request.header.epoch, range, device.Zero(part, access));
+        status =
+            co_await TrackWrite(home, request.header.epoch, range, disk.data().Zero(part, access));
         if (!status) co_return status;
       }
     }
-    co_return {};
+    if (home.entry.chunk_size == 0) co_return {};
+    co_return co_await disk.UnmapEmptyChunks(home, request.zero_ranges, access.context);
   }
 
   Runtime& runtime_;

@@ -106,6 +106,79 @@ TEST_F(ExtentStoreTest, DataZerosAndWatermarkSurviveARestart) {
   EXPECT_EQ(server_->store->ListHomes(0), std::vector{expected});
 }
 
+class ThinHomeTest : public ExtentStoreTest {
+ protected:
+  // Its run is larger than the disk.
+  static HomeReference MakeThinHome(HomeId id) {
+    HomeReference home = MakeHome(id, 1000);
+    home.chunk_size = kExtentSize;
+    return home;
+  }
+  static uint64_t GetOffset(uint64_t chunk_index) { return kGiB + (chunk_index * kExtentSize); }
+
+  Result<EmptyResponse> WriteChunk(HomeId id, uint64_t chunk_index, char fill) {
+    WriteHomeRequest request = MakeWrite(MakeThinHome(id), MakeSector(fill));
+    request.pieces[0].offset = GetOffset(chunk_index);
+    return world_.RunToCompletion(Call(request));
+  }
+  Result<EmptyResponse> ZeroRange(HomeId id, ByteRange range) {
+    WriteHomeRequest request = MakeWrite(MakeThinHome(id), "");
+    request.pieces.clear();
+    request.zero_ranges = {range};
+    return world_.RunToCompletion(Call(request));
+  }
+  // Maps every second chunk of home 1 until the disk is full.
+  void FillDisk() {
+    const uint64_t count = GetDataRange().length / kExtentSize;
+    for (uint64_t index = 0; index < count; ++index) ASSERT_TRUE(WriteChunk(1, 2 * index, 'a'));
+    ASSERT_TRUE(HasError(WriteChunk(2, 0, 'b'), ErrorCode::kNoSpace));
+  }
+};
+
+TEST_F(ThinHomeTest, MapsOnlyChunksWithDataAndKeepsThemAcrossARestart) {
+  FillDisk();
+  EXPECT_TRUE(WriteChunk(1, 1, '\0'));
+  EXPECT_TRUE(WriteChunk(1, 2, 'c'));
+  server_.emplace(*this);
+  EXPECT_EQ(Read(MakeThinHome(1), {GetOffset(2) - 512, 1536}).value(),
+            MakeSector('\0') + MakeSector('c') + MakeSector('\0'));
+  EXPECT_TRUE(HasError(WriteChunk(2, 0, 'b'), ErrorCode::kNoSpace));
+}
+
+TEST_F(ThinHomeTest, ChunkThatIsZeroedInUnalignedPartsIsReusedWithoutItsData) {
+  ASSERT_TRUE(Write(MakeThinHome(1), std::string(kExtentSize, 'a')));
+  FillDisk();
+  ASSERT_TRUE(ZeroRange(1, {GetOffset(0), 512}));
+  EXPECT_TRUE(HasError(WriteChunk(2, 0, 'b'), ErrorCode::kNoSpace));
+  ASSERT_TRUE(ZeroRange(1, {GetOffset(0) + 512, kExtentSize - 512}));
+  ASSERT_TRUE(WriteChunk(2, 0, 'b'));
+  server_.emplace(*this);
+  EXPECT_EQ(Read(MakeThinHome(1), {kGiB, kExtentSize}).value(), std::string(kExtentSize, '\0'));
+  EXPECT_EQ(Read(MakeThinHome(2), {kGiB, kExtentSize}).value(),
+            MakeSector('b') + std::string(kExtentSize - 512, '\0'));
+}
+
+TEST_F(ThinHomeTest, DelayedReadNeverReturnsTheDataOfTheNextOwnerOfItsChunk) {
+  FillDisk();
+  // Client reads of the other chunks keep the background read in the disk's queue.
+  for (uint64_t index = 0; index < 400; ++index) {
+    Call(ReadHomeRequest{.header = header_,
+                         .home = MakeThinHome(1),
+                         .ranges = {{GetOffset(2 + (2 * (index % 8))), 512}}});
+  }
+  const auto delayed_read = Call(ReadHomeRequest{.header = header_,
+                                                 .home = MakeThinHome(1),
+                                                 .priority = IoPriority::kBackground,
+                                                 .ranges = {{kGiB, 512}}});
+  for (WriteHomeRequest request : {MakeWrite(MakeThinHome(1), MakeSector('\0')),
+                                   MakeWrite(MakeThinHome(2), MakeSector('b'))}) {
+    request.priority = IoPriority::kClientRead;
+    if (request.home.id == 1) request.zero_ranges = {{kGiB + 512, kExtentSize - 512}};
+    ASSERT_TRUE(world_.RunToCompletion(Call(request)));
+  }
+  EXPECT_NE(world_.RunToCompletion(delayed_read).value().data.ToString(), MakeSector('b'));
+}
+
 TEST_F(ExtentStoreTest, HomeOfAnotherNonceIsInvisibleAndKept) {
   ASSERT_TRUE(Write(MakeHome(1), MakeSector('a'), 5));
   header_.volume_nonce = 7;

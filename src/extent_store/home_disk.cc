@@ -30,8 +30,9 @@ Task<Result<>> HomeDisk::Mount() {
 
   SpaceAllocator allocator = allocator_;
   for (const auto& [key, entry] : table().homes()) {
-    if (!std::ranges::all_of(entry.fragments,
-                             [&](ByteRange fragment) { return allocator.Reserve(fragment); })) {
+    if (!std::ranges::all_of(entry.fragments, [&](ByteRange fragment) {
+          return !IsMapped(fragment) || allocator.Reserve(fragment);
+        })) {
       co_return MakeError(ErrorCode::kIoError,
                           "home {} of volume {} is outside the data area of disk.extent_size",
                           entry.id, entry.volume);
@@ -86,6 +87,7 @@ Result<LocalHomePtr> HomeDisk::OpenHome(const ManagerHeader& header,
 
 Task<Result<>> HomeDisk::ZeroHome(LocalHome& home, IoPriority priority) {
   for (const ByteRange fragment : home.entry.fragments) {
+    if (!IsMapped(fragment)) continue;
     const Result<> zeroed = co_await data_.Zero(fragment, {{home.entry.volume, priority}});
     if (!zeroed) co_return zeroed;
   }
@@ -146,6 +148,7 @@ Task<Result<>> HomeDisk::StoreHome(LocalHome& home, Version watermark, Version w
                                    bool completes_home) {
   if (home.is_dropped) co_return {};
   for (const ByteRange fragment : home.entry.fragments) {
+    if (!IsMapped(fragment)) continue;
     for (const ByteRange unit : data_.TakeUnrepairedUnits(fragment)) RecordDeviceDamage(unit);
   }
   if (home.stage != LocalHome::Stage::kStored || watermark > home.entry.watermark ||
@@ -235,7 +238,7 @@ Task<Result<>> HomeDisk::FreeDroppedHomes() {
   for (const LocalHomePtr& home : unused_homes) {
     const Result<> zeroed = co_await ZeroHome(*home, IoPriority::kBackground);
     if (!zeroed) co_return zeroed;
-    for (const ByteRange fragment : home->entry.fragments) allocator_.Free(fragment);
+    FreeFragments(home->entry.fragments);
     std::erase(dropped_homes_, home);
   }
   co_return {};
@@ -259,19 +262,28 @@ Result<LocalHomePtr> HomeDisk::ReserveHome(HomeKey key, const HomeReference& ref
   HomeEntry entry{.volume = key.volume,
                   .id = key.id,
                   .run = run,
-                  .fragments = allocator_.Allocate(run.length),
+                  .fragments = reference.chunk_size == 0
+                                   ? allocator_.Allocate(run.length)
+                                   : std::vector<ByteRange>{{kUnmappedOffset, run.length}},
                   .volume_nonce = key.volume_nonce,
                   .is_preallocated = reference.is_preallocated,
-                  .is_incomplete = reference.is_partial};
+                  .is_incomplete = reference.is_partial,
+                  .chunk_size = reference.chunk_size};
   if (!entry.fragments.empty() &&
       table_size_ + entry.GetMaxEncodedSize() <= table().geometry().GetHomeListCapacity()) {
     return AddHome(std::move(entry), LocalHome::Stage::kReserved);
   }
-  for (const ByteRange fragment : entry.fragments) allocator_.Free(fragment);
+  FreeFragments(entry.fragments);
   probes_.RecordHit("extent_store.no_space");
   request_garbage_collection_();
   return MakeError(ErrorCode::kNoSpace, "no space for the {} bytes of home {} of volume {}",
                    run.length, entry.id, entry.volume);
+}
+
+void HomeDisk::FreeFragments(std::span<const ByteRange> fragments) {
+  for (const ByteRange fragment : fragments) {
+    if (IsMapped(fragment)) allocator_.Free(fragment);
+  }
 }
 
 LocalHomePtr HomeDisk::AddHome(HomeEntry entry, LocalHome::Stage stage) {

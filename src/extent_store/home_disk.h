@@ -39,6 +39,12 @@ class HomeDisk {
   Result<LocalHomePtr> OpenHome(const ManagerHeader& header, const HomeReference& reference);
   // Erases the previous contents of a reserved home's fragments.
   Task<Result<>> ZeroHome(LocalHome& home, IoPriority priority);
+  // Both require the write lock of a thin home that is not reserved; see thin_home.cc. The first
+  // maps each chunk in which `pieces` have a nonzero byte, and fails with kNoSpace. The second
+  // frees each chunk that overlaps `zero_ranges` and holds only zeros.
+  Task<Result<>> MapChunks(LocalHome& home, std::span<const WritePiece> pieces, IoContext context);
+  Task<Result<>> UnmapEmptyChunks(LocalHome& home, std::span<const ByteRange> zero_ranges,
+                                  IoContext context);
   // Both take and return volume ranges; see ListHomeDataRequest and FindHomeDamageRequest.
   Task<Result<std::vector<ByteRange>>> FindWrittenRanges(const LocalHome& home, ByteRange range,
                                                          IoContext context);
@@ -71,6 +77,11 @@ class HomeDisk {
   Task<Result<>> FreeDroppedHomes();
 
  private:
+  Task<Result<>> MapChunk(LocalHome& home, ByteRange chunk, IoContext context);
+  Task<Result<bool>> HasOnlyZeros(const ByteRanges& device_ranges, IoContext context);
+  // Returns false, without effect, if the home list would become too large.
+  bool ReplaceFragments(LocalHome& home, ByteRange chunk, std::span<const ByteRange> fragments);
+  void FreeFragments(std::span<const ByteRange> fragments);
   Task<> LoadChecksums();
   void RecordDeviceDamage(ByteRange device_range);
   Result<LocalHomePtr> ReserveHome(HomeKey key, const HomeReference& reference);

@@ -15,7 +15,7 @@ std::vector<ByteRange> LocalHome::MapToVolume(std::span<const ByteRange> device_
   uint64_t volume_offset = entry.run.offset;
   for (const ByteRange fragment : entry.fragments) {
     for (const ByteRange range : device_ranges) {
-      if (!range.Overlaps(fragment)) continue;
+      if (!IsMapped(fragment) || !range.Overlaps(fragment)) continue;
       const ByteRange part = IntersectRanges(range, fragment);
       parts.push_back({volume_offset + (part.offset - fragment.offset), part.length});
     }

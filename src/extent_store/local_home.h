@@ -11,6 +11,11 @@
 
 namespace spindown {
 
+// Marks an element of HomeEntry::fragments that takes no space and reads as zeros.
+inline constexpr uint64_t kUnmappedOffset = 1;
+
+constexpr bool IsMapped(ByteRange fragment) { return fragment.offset != kUnmappedOffset; }
+
 // A home in memory. Its space is not reused while a reference to it exists.
 struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_counter> {
   enum class Stage : uint8_t {
@@ -19,9 +24,10 @@ struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_
     kStored,  // In the stored table.
   };
 
-  // Calls `visit(device_range)` for the consecutive parts of `range`, which is within the run.
+  // Calls `visit(device_range)` for the consecutive parts of `range`, which is within the run. An
+  // unmapped part of a thin home has kUnmappedOffset.
   template <typename Visitor>
-  void MapRange(ByteRange range, Visitor visit) const {
+  void VisitParts(ByteRange range, Visitor visit) const {
     uint64_t offset = range.offset - entry.run.offset;
     for (auto fragment = entry.fragments.begin(); range.length > 0; ++fragment) {
       if (offset >= fragment->length) {
@@ -29,9 +35,17 @@ struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_
         continue;
       }
       const uint64_t length = std::min(range.length, fragment->length - offset);
-      visit(ByteRange{fragment->offset + std::exchange(offset, 0), length});
+      visit(ByteRange{IsMapped(*fragment) ? fragment->offset + offset : kUnmappedOffset, length});
+      offset = 0;
       range.length -= length;
     }
+  }
+  // Like VisitParts, for the mapped parts.
+  template <typename Visitor>
+  void MapRange(ByteRange range, Visitor visit) const {
+    VisitParts(range, [&](ByteRange part) {
+      if (IsMapped(part)) visit(part);
+    });
   }
   // Returns the device ranges of `range`, or none while the home is reserved.
   ByteRanges MapStoredRange(ByteRange range) const;
@@ -43,6 +57,7 @@ struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_
   Version durable_watermark;
   Stage stage = Stage::kReserved;
   bool is_dropped = false;
+  uint64_t unmap_count = 0;  // Increases before a fragment of a thin home is freed.
 
   std::pair<Epoch, uint64_t> last_accepted_write;  // Its epoch and sequence.
   Semaphore write_lock{1};

@@ -9,6 +9,7 @@
 #include "fault_simulation/client_workload.h"
 #include "fault_simulation/convergence.h"
 #include "fault_simulation/fault_injector.h"
+#include "fault_simulation/full_cluster_simulation.h"
 #include "fault_simulation/log_loss_simulation.h"
 #include "fault_simulation/metadata_checker.h"
 #include "fault_simulation/metadata_faults.h"
@@ -19,6 +20,7 @@
 #include "fault_simulation/power_off_checker.h"
 #include "fault_simulation/rack_checker.h"
 #include "fault_simulation/repair_simulation.h"
+#include "fault_simulation/reservation_checker.h"
 #include "fault_simulation/revert_workload.h"
 #include "fault_simulation/snapshot_workload.h"
 #include "fault_simulation/status_checker.h"
@@ -34,6 +36,7 @@ constexpr int kDurabilityCheckCount = 20;              // In the fault phase.
 constexpr int kPowerCommandCount = 3;
 constexpr double kOverloadProbability = 0.02;
 constexpr double kFailedTargetProbability = 0.03;
+constexpr double kFullClusterProbability = 0.1;  // Given thin volumes.
 // Exceeds the interval between the reports of a node.
 constexpr Duration kConvergenceCheckInterval = 6s;
 
@@ -55,6 +58,9 @@ class FaultSimulation {
 
   const Clock& clock() const { return context_.clock; }
   bool has_snapshots() const { return context_.scenario.has_snapshots; }
+  bool has_thin_volumes() const {
+    return context_.scenario.cluster.config.policy.overcommit_ratio > 1;
+  }
 
   SeedResult Run() {
     spdlog::info("{}", DescribeScenario(context_.scenario));
@@ -103,6 +109,7 @@ class FaultSimulation {
     const auto handle_event = [&] {
       metadata_checker_.CheckChanges();
       rack_checker_.CheckChanges();
+      reservation_checker_.CheckChanges();
       power_off_checker_.ObservePlan();
       status_checker_.CheckCopyCounts();
       outlier_checker_.CheckSlowUnits();
@@ -195,6 +202,7 @@ class FaultSimulation {
   StatusChecker status_checker_{context_, durability_};
   OutlierChecker outlier_checker_{context_};
   RackChecker rack_checker_{context_};
+  ReservationChecker reservation_checker_{context_};
   CapChecker cap_checker_{context_};
   ClientWorkload workload_{context_, durability_};
   AvailabilityChecker availability_checker_{context_, workload_};
@@ -207,20 +215,26 @@ class FaultSimulation {
 };
 
 // Runs on a second cluster with the scenario of `result.seed`, and adds its outcome to `result`.
-void RunLogLoss(TraceSink& sink, SeedResult& result) {
+void RunOnSecondCluster(std::string_view name, Task<> (*simulate)(SimulationContext&),
+                        TraceSink& sink, SeedResult& result) {
   SimulationContext context(result.seed);
   const absl::Cleanup clock_restorer =
       [&sink, previous = std::exchange(sink.clock, &context.clock)] { sink.clock = previous; };
-  spdlog::info("start of the loss of a log pair");
+  spdlog::info("start of {}", name);
+  ReservationChecker reservation_checker(context);
   TaskScope scope;
-  scope.Spawn(SimulateLogLoss(context));
-  const auto has_ended = [&] { return scope.empty() || !context.violation.empty(); };
+  scope.Spawn(simulate(context));
+  const auto has_ended = [&] {
+    reservation_checker.CheckChanges();
+    return scope.empty() || !context.violation.empty();
+  };
   if (!context.world.RunUntil(has_ended, 4 * kPhaseTimeout)) {
-    context.ReportViolation("convergence: timeout in the loss of a log pair");
+    context.ReportViolation("convergence: timeout in {}: {}", name,
+                            FindConvergenceObstacle(context));
   }
   result.violation = context.violation;
-  for (const auto& [name, count] : context.world.probes().hit_counts()) {
-    if (std::ranges::count(result.hit_probes, name) == 0) result.hit_probes.emplace_back(name);
+  for (const auto& [probe, count] : context.world.probes().hit_counts()) {
+    if (std::ranges::count(result.hit_probes, probe) == 0) result.hit_probes.emplace_back(probe);
   }
 }
 
@@ -236,7 +250,13 @@ SeedResult SimulateSeed(uint64_t seed, bool should_trace) {
   FaultSimulation simulation(seed);
   sink->clock = &simulation.clock();
   SeedResult result = simulation.Run();
-  if (simulation.has_snapshots() && result.violation.empty()) RunLogLoss(*sink, result);
+  if (simulation.has_snapshots() && result.violation.empty()) {
+    RunOnSecondCluster("the loss of a log pair", SimulateLogLoss, *sink, result);
+  }
+  if (simulation.has_thin_volumes() && result.violation.empty() &&
+      Random(seed + 45).DrawBernoulli(kFullClusterProbability)) {
+    RunOnSecondCluster("the filling of a cluster", SimulateFullCluster, *sink, result);
+  }
   if (Random random(~seed);
       result.violation.empty() && random.DrawBernoulli(kOverloadProbability)) {
     OverloadSimulation overload(random());

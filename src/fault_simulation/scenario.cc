@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kHomeRegionSize = 8 * kMiB;
 constexpr double kSnapshotProbability = 0.25;
+constexpr double kThinProbability = 0.25;
 constexpr double kStandardBmcProbability = 0.125;
 
 Config DrawConfig(Random& random) {
@@ -104,6 +105,9 @@ Scenario DrawScenario(Random& random) {
   if (Random bmc_random(Random(random)() + 31); bmc_random.DrawBernoulli(kStandardBmcProbability)) {
     scenario.cluster.bmc_state_lag = DrawChoice<Duration>(bmc_random, {0s, 20s, kMaxBmcStateDelay});
   }
+  if (Random(Random(random)() + 45).DrawBernoulli(kThinProbability)) {
+    scenario.cluster.config.policy.overcommit_ratio = 3;
+  }
   // Without room for their stores, writes would rightly be refused for good.
   if (scenario.has_snapshots) scenario.cluster.config.disk.capacity += 3 * kHomeRegionSize;
   return scenario;
@@ -127,6 +131,7 @@ std::string DescribeScenario(const Scenario& scenario) {
   if (const auto lag = scenario.cluster.bmc_state_lag) {
     text += fmt::format(" bmc_lag={}s", ToSeconds(*lag));
   }
+  if (config.policy.overcommit_ratio > 1) text += " thin";
   if (scenario.has_snapshots) text += " snapshots";
   return text;
 }

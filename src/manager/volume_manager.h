@@ -10,6 +10,7 @@
 #include "manager/repair/copy_verifier.h"
 #include "manager/repair/home_reconciler.h"
 #include "manager/snapshot/volume_snapshots.h"
+#include "manager/write/space_reserver.h"
 #include "manager/write/stream_reconciler.h"
 #include "manager/write/write_path.h"
 #include "rpc/connection_messages.h"
@@ -127,8 +128,14 @@ class VolumeManager {
   }
   void ServeRequest(WriteVolumeRequest&& request, Reply<WriteVolumeResponse> reply) {
     append_queue_.Prefetch();
+    if (runs_.chunks().is_thin() && !request.data.empty() &&
+        volume_.ValidateRange(request.range, kMaxVolumeRequestSize) &&
+        !runs_.chunks().TryUseChunks(request.range)) {
+      return tasks_.Spawn(WriteAfterReservation(std::move(request), std::move(reply)));
+    }
     write_path_.Write(std::move(request), std::move(reply));
   }
+  Task<> WriteAfterReservation(WriteVolumeRequest request, Reply<WriteVolumeResponse> reply);
   // Dropping `reply` fails a request above the bound with kUnavailable.
   template <typename Request>
   void ServeRequest(Request&& request, Reply<typename Request::Response> reply) {
@@ -179,6 +186,7 @@ class VolumeManager {
   WritePath write_path_{volume_,  runs_,      pressure_,     cache_,  metrics_,
                         limiter_, committer_, append_queue_, barrier_};
   ReadPath read_path_{copies_, cache_, metrics_, limiter_, barrier_};
+  SpaceReserver space_reserver_{volume_, runs_, committer_, write_path_};
   // Null until the volume has an internal run. It outlives the tasks that write homes.
   std::unique_ptr<VolumeSnapshots> snapshots_;
   Reclaimer reclaimer_{copies_, cache_.write_buffer(), pressure_, committer_, append_queue_};

@@ -25,7 +25,8 @@ struct HomeEntry {
   HomeId id = 0;
   ByteRange run;
   Version watermark;
-  std::vector<ByteRange> fragments;  // Device ranges whose concatenation holds `run`.
+  // Device ranges whose concatenation holds `run`. In a thin home, those at offset 1 are unmapped.
+  std::vector<ByteRange> fragments;
   VolumeNonce volume_nonce = 0;
   bool is_preallocated = false;
   ScrubProgress scrub;

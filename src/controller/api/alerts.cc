@@ -1,6 +1,7 @@
 #include "controller/api/alerts.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/text.h"
@@ -20,6 +21,8 @@ constexpr std::chrono::days kMinCertificateLifetime{30};
 constexpr Duration kMaxScheduleDelay = 10min;
 constexpr double kMaxLogFill = 0.85;
 constexpr double kMaxPlacedFraction = 0.85;
+constexpr double kMaxOvercommittedFraction = 0.7;
+constexpr size_t kMaxNamedVolumeCount = 100;
 constexpr uint64_t kMaxDailySpinUpCount = 24;
 constexpr uint64_t kMinWindowReadCount = 1000;
 
@@ -204,6 +207,21 @@ void AddStorageAlerts(const Leader& leader, AlertList& alerts) {
     alerts.AddWarning("CapacityLow", "Little space is left for repairs",
                       fmt::format("{} of {} reserved", FormatSize(capacity.placed_bytes),
                                   FormatSize(capacity.total_bytes)));
+  }
+  if (const uint64_t provisioned_bytes = capacity.placed_bytes + capacity.unreserved_bytes;
+      capacity.unreserved_bytes > 0 && provisioned_bytes > capacity.total_bytes &&
+      capacity.placed_bytes > kMaxOvercommittedFraction * capacity.total_bytes) {
+    alerts.AddWarning(
+        "ThinSpaceLow", "Thin volumes can fill the cluster",
+        fmt::format("{} of {} reserved, and {} provisioned", FormatSize(capacity.placed_bytes),
+                    FormatSize(capacity.total_bytes), FormatSize(provisioned_bytes)));
+  }
+  for (const VolumeId id :
+       leader.reservations().full_volumes() | std::views::take(kMaxNamedVolumeCount)) {
+    if (const VolumeEntry* const volume = leader.cluster().FindVolume(id)) {
+      alerts.AddCritical("VolumeOutOfSpace", "Writes to thin volumes can fail",
+                         volume->record().name);
+    }
   }
   const ScrubStatus scrub = GetScrubStatus(leader.view());
   const WallTime now = leader.environment().clock().GetWallTime();

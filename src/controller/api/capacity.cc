@@ -6,6 +6,7 @@
 
 #include "controller/volumes/volume_creator.h"
 #include "metadata/home_checkpoint_limits.h"
+#include "metadata/thin_volume.h"
 #include "policy/placement/repair_reserve.h"
 
 namespace spindown {
@@ -18,9 +19,23 @@ bool IsInService(const NodeEntry& node, uint32_t disk_index) {
          node.observation.disks[disk_index].state != DiskState::kFailed;
 }
 
+// A thin run is placed only where all of it would fit beside the margin for growth.
+uint64_t GetProvisionableSize(uint64_t capacity, uint64_t free_size, uint64_t unreserved_size,
+                              uint64_t run_size, double overcommit_ratio) {
+  const auto max_size = static_cast<uint64_t>(static_cast<double>(capacity) * overcommit_ratio);
+  const uint64_t size = max_size - std::min(max_size, capacity - free_size + unreserved_size);
+  const uint64_t margin = GetGrowthMargin(capacity, capacity);
+  if (overcommit_ratio > 1 && free_size >= margin + (4 * run_size)) return size;
+  const uint64_t current_margin =
+      GetGrowthMargin(capacity, overcommit_ratio > 1 ? capacity : unreserved_size);
+  return std::min(size, free_size - std::min(free_size, current_margin));
+}
+
 // The free space of each node that runs of `run_size` can use.
 struct FreeSpace {
-  FreeSpace(const ClusterState& cluster, uint64_t run_size) {
+  // With `overcommit_ratio`, it is the size of the new runs instead, which is bounded by that.
+  FreeSpace(const ClusterState& cluster, uint64_t run_size,
+            std::optional<double> overcommit_ratio = {}) {
     for (const auto& [id, node] : cluster.nodes()) {
       uint64_t& size = node_sizes[id];
       const uint64_t capacity = node.record().home_capacity;
@@ -34,7 +49,13 @@ struct FreeSpace {
         }
         const uint64_t used_size =
             node.occupancy[index].placed_bytes + node.observation.GetUnlistedBytes(index);
-        size += (capacity - std::min(capacity, used_size)) / run_size * run_size;
+        const uint64_t free_size = capacity - std::min(capacity, used_size);
+        size += AlignDown(
+            overcommit_ratio
+                ? GetProvisionableSize(capacity, free_size, node.occupancy[index].unreserved_bytes,
+                                       run_size, *overcommit_ratio)
+                : free_size,
+            run_size);
       }
       total_size += size;
     }
@@ -44,14 +65,15 @@ struct FreeSpace {
   uint64_t total_size = 0;
 };
 
-uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, uint64_t extent_size,
+uint64_t ComputeMaxVolumeSize(const ClusterState& cluster, const Config& config,
                               uint64_t reserved_size) {
+  const uint64_t extent_size = config.disk.extent_size;
   constexpr uint64_t kRunsPerDisk = 32;
   uint64_t run_size = extent_size;
   for (const auto& [id, node] : cluster.nodes()) {
     run_size = std::max(run_size, AlignUp(node.record().home_capacity / kRunsPerDisk, extent_size));
   }
-  const FreeSpace space(cluster, run_size);
+  const FreeSpace space(cluster, run_size, config.policy.overcommit_ratio);
   std::map<FailureDomain, uint64_t> domain_sizes;
   uint64_t max_size = (space.total_size - std::min(space.total_size, reserved_size)) / 2;
   for (const auto [id, size] : space.node_sizes) {
@@ -85,8 +107,9 @@ RepairDemands::Shares RepairDemands::ListShares(const VolumeRecord& volume) {
           return candidate.node == key.node && candidate.partner == key.partner;
         });
         if (share == shares.end()) share = shares.insert(share, key);
-        share->size += run.range.length;
-        share->max_run_size = std::max(share->max_run_size, run.range.length);
+        share->size += run.GetReservedSize();
+        share->max_run_size =
+            std::max(share->max_run_size, std::max<uint64_t>(run.GetReservedSize(), 1));
       }
     }
   }
@@ -104,9 +127,8 @@ void RepairDemands::AddShares(const Shares& shares) {
 SpaceHeadroom ComputeSpaceHeadroom(const ClusterState& cluster, const RepairDemands& demands,
                                    const Config& config) {
   const uint64_t reserved_size = ComputeRepairReserve(config.policy, cluster.observation());
-  SpaceHeadroom headroom{
-      .max_volume_bytes = ComputeMaxVolumeSize(cluster, config.disk.extent_size, reserved_size),
-      .repair_reserve_bytes = reserved_size};
+  SpaceHeadroom headroom{.max_volume_bytes = ComputeMaxVolumeSize(cluster, config, reserved_size),
+                         .repair_reserve_bytes = reserved_size};
   std::map<uint64_t, FreeSpace> spaces;  // By run size.
   const auto can_repair = [&](const RepairDemands::Node& demand, std::span<const NodeId> nodes) {
     const uint64_t run_size = demand.max_run_size;
@@ -140,6 +162,7 @@ ClusterCapacity SumCapacity(const ClusterState& cluster) {
   for (const auto& [id, node] : cluster.nodes()) {
     capacity.placed_bytes += node.SumOccupancy().placed_bytes;
     for (uint32_t index = 0; index < node.record().disk_count; ++index) {
+      capacity.unreserved_bytes += node.occupancy[index].unreserved_bytes;
       if (!node.record().is_removed) {
         capacity.unlisted_bytes += node.observation.GetUnlistedBytes(index);
       }

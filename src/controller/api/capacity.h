@@ -15,7 +15,8 @@ struct ClusterCapacity {
   uint64_t total_bytes = 0;
   // Space that all replicas of all volumes reserve.
   uint64_t placed_bytes = 0;
-  uint64_t unlisted_bytes = 0;  // The part of `placed_bytes` in homes that no volume lists.
+  uint64_t unreserved_bytes = 0;  // What thin volumes can add to `placed_bytes`.
+  uint64_t unlisted_bytes = 0;    // The part of `placed_bytes` in homes that no volume lists.
 };
 
 ClusterCapacity SumCapacity(const ClusterState& cluster);

@@ -151,6 +151,8 @@ void AddCapacityMetrics(MetricSet& metrics, const ClusterCapacity& capacity) {
                     capacity.total_bytes);
   metrics.AddSample("placed_bytes", "Space that all replicas of all volumes reserve.",
                     capacity.placed_bytes);
+  metrics.AddSample("provisioned_bytes", "Space that they would reserve if all were full.",
+                    capacity.placed_bytes + capacity.unreserved_bytes);
 }
 
 void AddScheduleMetrics(MetricSet& metrics, const SnapshotScheduler& scheduler) {
@@ -229,6 +231,8 @@ std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
   AddPowerMetrics(metrics, *leader);
   AddNodeMetrics(metrics, *leader);
   AddCapacityMetrics(metrics, SumCapacity(leader->cluster()));
+  metrics.AddSample("out_of_space_volumes", "Thin volumes with a run that cannot grow.",
+                    leader->reservations().full_volumes().size());
   metrics.AddSample("unlisted_volumes", "Former volumes whose data no volume lists.",
                     leader->unlisted().ListVolumes().size());
   AddScrubMetrics(metrics, leader->view());

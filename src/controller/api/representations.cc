@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "controller/api/repair_status.h"
+#include "metadata/thin_volume.h"
 
 namespace spindown {
 namespace {
@@ -145,9 +146,12 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
       {"iops_limit", record.limits.requests_per_second},
       {"bandwidth_limit_bytes", record.limits.bytes_per_second},
       {"used_bytes", volume.observation.report.allocated_size},
+      {"is_thin", record.chunk_size != 0},
+      {"reserved_bytes", SumReservedSize(record, /*base_offset=*/0)},
+      {"is_out_of_space", !record.full_runs.empty()},
       {"snapshot_count", record.snapshots.size()},
       {"snapshot_bytes", snapshots.used_size},
-      {"snapshot_reserved_bytes", record.GetPlacedSize(kSnapshotStoreOffset)},
+      {"snapshot_reserved_bytes", SumReservedSize(record, kSnapshotStoreOffset)},
       {"is_reverting", record.revert_intent.has_value()},
       {"is_restoring", record.is_restoring},
       {"uncopied_clone_bytes",

@@ -8,6 +8,7 @@
 #include "controller/api/volume_scan.h"
 #include "controller/api/volume_summary.h"
 #include "controller/history/latency_history.h"
+#include "metadata/thin_volume.h"
 
 namespace spindown {
 namespace {
@@ -63,7 +64,7 @@ void AddGauges(VolumeFamilies& families, const LeaderView& view, const VolumeEnt
   add("volume_snapshot_bytes", "Units that have changed after a snapshot.",
       report.snapshots.used_size);
   add("volume_snapshot_reserved_bytes", "The space placed for those units.",
-      volume.record().GetPlacedSize(kSnapshotStoreOffset));
+      SumReservedSize(volume.record(), kSnapshotStoreOffset));
 }
 
 void AddRequestCounters(VolumeFamilies& families, std::string_view labels,

@@ -61,7 +61,7 @@ Result<> CheckPlacement(const ClusterObservation& cluster, const FailureDomainMa
       if (!IsLeaving(node, disk.index) || IsDestroyed(node, disk.index)) continue;
       return MakeError(ErrorCode::kNoSpace,
                        "no working disk in a separate {} has {} free for a home of volume {} on {}",
-                       domains.has_racks() ? "rack" : "node", FormatSize(run.range.length),
+                       domains.has_racks() ? "rack" : "node", FormatSize(run.GetReservedSize()),
                        planned.name, FormatStorageUnit({disk.node, disk.index}));
     }
     if (domains.SpansTwoDomains(current.runs[index].disks, &DiskId::node) &&
@@ -103,7 +103,7 @@ std::map<std::string, uint64_t> SumSingleCopySizes(PowerPolicy& policy, ClusterO
     for (const RunPlacement& run : volume.record.runs) {
       if (std::ranges::count_if(run.disks, is_remaining) < 2 &&
           std::ranges::any_of(run.disks, [&](DiskId disk) { return unit.Contains(disk); })) {
-        sizes[volume.record.name] += run.range.length;
+        sizes[volume.record.name] += run.GetReservedSize();
       }
     }
   }

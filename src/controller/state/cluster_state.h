@@ -29,8 +29,9 @@ void AddCounters(const VolumeReport& source, VolumeReport& target);
 
 struct DiskOccupancy {
   uint32_t home_count = 0;    // Actual homes.
-  uint64_t placed_bytes = 0;  // Of desired homes.
+  uint64_t placed_bytes = 0;  // The reservations of desired homes.
   uint32_t stream_count = 0;
+  uint64_t unreserved_bytes = 0;  // The rest of those homes.
 };
 
 // What the leader knows about a node. Times are of Runtime::clock.

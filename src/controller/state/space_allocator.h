@@ -25,6 +25,11 @@ class SpaceAllocator {
     RunPlacer GetRunPlacer();
     // Holds the space of `record`, which is a modified copy of the record of `volume`.
     void ReserveRecord(const VolumeEntry& volume, const VolumeRecord& record);
+    // Like ReserveRecord, and counts as a placement.
+    void ReserveGrowth(const VolumeEntry& volume, const VolumeRecord& record) {
+      ++allocator_.placement_count_;
+      ReserveRecord(volume, record);
+    }
     // See Placer.
     uint64_t GetUsedSize(DiskId disk);
 

@@ -283,11 +283,11 @@ void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, Volum
         copies.push_back(home.disk);
       }
     }
-    if (IsInSingleRack(cluster, copies)) status.single_rack_home_bytes += desired.range.length;
+    if (IsInSingleRack(cluster, copies)) status.single_rack_home_bytes += desired.GetReservedSize();
     const size_t placed_count = std::ranges::count_if(desired.disks, [&](DiskId disk) {
       return !IsDestroyed(cluster.GetNode(disk.node).record(), disk.index);
     });
-    status.unplaced_bytes += (record.replica_count - placed_count) * desired.range.length;
+    status.unplaced_bytes += (record.replica_count - placed_count) * desired.GetReservedSize();
   }
   status.single_rack_record_count = CountSingleRackRecords(cluster, volume);
 }

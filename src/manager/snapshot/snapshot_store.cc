@@ -94,6 +94,7 @@ void SnapshotStore::AddRecoveredWrites() {
   recovery_table_.reset();
   for (const Run& run : runs_) AddLoggedWrites(run, runs_.allocation(), table_);
   ApplySnapshotVersions();
+  if (table_.pending_count() > 0) runs_.chunks().MarkUsed(GetSlotPrefix(0));
 }
 
 bool SnapshotStore::AddAppliedWrites() {
@@ -206,11 +207,18 @@ bool SnapshotStore::ReserveUnits(ByteRange range) {
   const MemoryBudget& memory = volume_.host().runtime.memory;
   const bool is_reserved = CountUsedSlots() + count <= slot_count_ &&
                            (charge_.size() < kGuaranteedMemorySize ||
-                            memory.cache_capacity() >= memory.total_size() / kMinCacheDivisor);
+                            memory.cache_capacity() >= memory.total_size() / kMinCacheDivisor) &&
+                           runs_.chunks().TryUseChunks(GetSlotPrefix(count));
   refused_slot_count_ = is_reserved ? 0 : count;
   if (is_reserved) table_.AddWrite(range, kLatestVersion, &runs_.allocation());
   UpdateUsage();
   return is_reserved;
+}
+
+// AllocateSlots takes the lowest free slots, except those of unlogged entries.
+ByteRange SnapshotStore::GetSlotPrefix(uint64_t added_count) const {
+  const uint64_t count = CountUsedSlots() + added_count + unlogged_.entries().size();
+  return {kSnapshotStoreOffset, layout_.GetStoreSize(std::min(count, slot_count_))};
 }
 
 void SnapshotStore::ReleaseUnits(const std::vector<UnitVersion>& units) {

@@ -93,6 +93,8 @@ class SnapshotStore {
   // Writes the sectors of the unlogged entries directly to the homes, and removes those entries.
   Task<Result<>> FlushUnloggedEntries();
   uint64_t CountUsedSlots() const { return runs_.preserved_unit_count() + table_.pending_count(); }
+  // The part of the store that its used slots and `added_count` further ones can occupy.
+  ByteRange GetSlotPrefix(uint64_t added_count) const;
   void UpdateUsage();
 
   VolumeContext& volume_;

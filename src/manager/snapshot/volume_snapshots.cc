@@ -11,6 +11,7 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kTrimDelay = 5s;  // Model time.
 // The event loop serves heartbeats between the time slices of a release.
 constexpr uint64_t kReleaseSizePerTimeSlice = kGiB;
 constexpr Duration kTimeSliceGap = 100us;
@@ -68,6 +69,7 @@ VolumeSnapshots::VolumeSnapshots(VolumeCopies& copies, const WritePressure& pres
     refused_ranges_.Insert(range);
     if (release_task_.empty()) release_task_.Spawn(ReleaseRefusedRanges(write_path));
   });
+  if (runs_.chunks().is_thin()) task_.Spawn(TrimUnusedStore());
 }
 
 Task<> VolumeSnapshots::ReleaseRefusedRanges(const WritePath& write_path) {
@@ -101,6 +103,7 @@ void VolumeSnapshots::ApplyVersions() {
   cuts_.AppendVersions(versions);
   runs_.SetSnapshotVersions(versions);
   store_.ApplySnapshotVersions();
+  runs_.chunks().changed().Notify();
 }
 
 void VolumeSnapshots::StartServing() {
@@ -112,6 +115,33 @@ void VolumeSnapshots::StartServing() {
     clone_.emplace(volume_, runs_, committer_, io_, *origin);
   }
   task_.Spawn(RewriteLostRanges());
+  runs_.chunks().changed().Notify();
+}
+
+// Each record is queued while the volume has neither a snapshot nor a cut, so it precedes every
+// slot and entry that a later snapshot needs.
+Task<> VolumeSnapshots::TrimUnusedStore() {
+  ChangeSignal::Subscription changes(runs_.chunks().changed(), volume_.clock());
+  const auto is_unused = [&] {
+    return volume_.phase() == ManagerPhase::kServing && runs_.snapshot_versions().empty();
+  };
+  while (true) {
+    while (!is_unused()) co_await changes.Wait();
+    // A preservation for the last snapshot can still be writing.
+    co_await volume_.model_clock().SleepFor(kTrimDelay);
+    for (uint64_t offset = kSnapshotStoreOffset; is_unused() && runs_.HasRunAt(offset);) {
+      const ByteRange part = GetAlignedPrefix(
+          MakeRange(offset, runs_.FindRun(offset).range().end()), kMaxRecordLength);
+      offset = part.end();
+      if (runs_.chunks().used_ranges().FindPresent(part).empty()) continue;
+      volume_.RecordUse();
+      co_await io_.AwaitRecordSpace();
+      if (!is_unused()) break;
+      volume_.RecordProbe("snapshot.store_trimmed");
+      io_.QueueRecord(part, {});
+    }
+    while (is_unused()) co_await changes.Wait();
+  }
 }
 
 Task<> VolumeSnapshots::RewriteLostRanges() {

@@ -58,6 +58,8 @@ class VolumeSnapshots {
   void ApplyVersions();
   void HoldSnapshot(const std::string& name);
   Task<> ReleaseRefusedRanges(const WritePath& write_path);
+  // Returns the space of the store of a thin volume, once its last snapshot is deleted.
+  Task<> TrimUnusedStore();
   // No client can overwrite the lost ranges of internal runs, so these do.
   Task<> RewriteLostRanges();
   RangeRewrite PlanRewrite(ByteRange lost_range) const;

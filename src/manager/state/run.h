@@ -222,6 +222,7 @@ class Run {
   Version FindOldestPart(const Home& home, double share, uint64_t min_count, uint64_t min_size,
                          uint64_t max_count) const;
 
+  uint64_t chunk_size = 0;  // See HomeReference.
   // The records up to this version pin log space that is needed, and should be reclaimed now.
   Version urgent_version;
   // Likewise, even if that wakes a disk or boots a server against the power policy.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "manager/state/allocation_map.h"
+#include "manager/state/chunk_map.h"
 #include "manager/state/run.h"
 #include "manager/state/volume_context.h"
 
@@ -59,6 +60,7 @@ class RunTable {
   void MarkWritten(const Redirect& entry);
 
   const AllocationMap& allocation() const { return allocation_; }
+  auto& chunks(this auto& self) { return self.chunks_; }
   const Backlog& backlog() const { return backlog_; }
   // While writes are delayed: the disk whose reclaim they wait for.
   std::optional<DiskId> bottleneck_disk() const { return bottleneck_disk_; }
@@ -142,6 +144,7 @@ class RunTable {
   Backlog backlog_{.memory{volume_.host().runtime.memory, MemoryUse::kRedirectMaps}};
   std::optional<DiskId> bottleneck_disk_;
   AllocationMap allocation_;
+  ChunkMap chunks_{volume_};
   RangeSet lost_ranges_;
   RangeSet unapplied_ranges_;
   TimePoint recovery_stall_time_;

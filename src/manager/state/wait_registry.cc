@@ -62,6 +62,8 @@ std::string DescribeWait(WaitReason reason, DiskId disk) {
     case WaitReason::kLostRevertSnapshot:
       return "reads fail, because the snapshot of an unfinished revert is lost; delete the "
              "lost snapshots to accept the partly reverted volume";
+    case WaitReason::kReservation:
+      return "writes wait for the leader to reserve space";
     case WaitReason::kMemory:
       return "recovery waits for other volumes to free a part of node.memory_size";
   }

@@ -40,6 +40,7 @@ enum class WaitReason : uint8_t {
   kStoreHome,  // A direct preservation waits for the node of a disk.
   kCloneOrigin,
   kLostRevertSnapshot,
+  kReservation,
 };
 
 // Counts what the requests and the recovery of one volume wait for, for its report.

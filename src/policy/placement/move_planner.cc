@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "policy/placement/growth_planner.h"
 #include "policy/placement/import_planner.h"
 #include "policy/placement/load_balancer.h"
 #include "policy/placement/migration_batch.h"
@@ -78,6 +79,8 @@ std::vector<HomeMove> MovePlanner::SelectMoves(const ClusterObservation& cluster
   }
   if (may_need_repair) moves = PlanRackSeparation(model_, space_);
   if (!moves.empty() || cluster.should_reclaim_all) return moves;
+  moves = PlanGrowthMoves(model_, space_);
+  if (!moves.empty()) return moves;
   if (model_.config.policy.spreads_volumes) {
     PlanImportMoves(model_, space_, moves);
     if (!moves.empty()) return moves;

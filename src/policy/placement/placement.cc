@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "metadata/thin_volume.h"
 #include "policy/placement/partner_selection.h"
 
 namespace spindown {
@@ -11,6 +12,7 @@ namespace {
 // A volume can later be spread over as many disks as it has runs.
 constexpr uint64_t kPreferredRunCount = 16;
 constexpr uint64_t kMinRunSize = 256 * kMiB;
+constexpr uint64_t kMinRunChunkCount = 16;  // Each thin run reserves a spare chunk.
 
 // Places a run of at most `range.length` bytes. A shorter one fills its disks exactly.
 std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeRecord& volume,
@@ -27,7 +29,8 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
                        .remaining_size = volume.size - range.offset,
                        .other_homes = std::span(run.disks).first(gear),
                        .is_internal = run.is_internal(),
-                       .may_use_reserved_homes = run.is_internal()};
+                       .may_use_reserved_homes = run.is_internal(),
+                       .unreserved_size = run.unreserved_size};
   };
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     const HomeRequest request = build_request(gear);
@@ -35,12 +38,14 @@ std::optional<RunPlacement> PlaceRun(const ClusterModel& model, const VolumeReco
       return gear > 0 || !needs_powered_home || model.IsPlannedOn(model.nodes[node]);
     });
     if (!disk) return std::nullopt;
-    uint64_t free_size = space.GetFreeSize(*disk);
+    uint64_t free_size =
+        run.is_internal() ? space.GetUnreservedSize(*disk) : space.GetFreeSize(*disk);
     if (free_size >= request.min_size + space.max_run_size()) free_size -= space.max_run_size();
     run.range.length = std::min(run.range.length, AlignDown(free_size, extent_size));
     run.disks.push_back(*disk);
   }
   if (!model.domains.SpansTwoDomains(run.disks, &DiskId::node)) return std::nullopt;
+  run.unreserved_size = GetInitialUnreservedSize(volume, run.range);
   for (size_t gear = 0; gear < volume.replica_count; ++gear) {
     space.Reserve(build_request(gear), run.disks[gear], run.range.length);
   }
@@ -61,7 +66,9 @@ Result<std::vector<RunPlacement>> PlaceNewRuns(const ClusterModel& model,
   const uint64_t extent_size = model.config.disk.extent_size;
   const uint64_t end = AlignUp(volume.size, extent_size);
   const uint64_t run_size = std::min(
-      space.max_run_size(), AlignUp(std::max(kMinRunSize, end / kPreferredRunCount), extent_size));
+      space.max_run_size(), AlignUp(std::max({kMinRunSize, kMinRunChunkCount * volume.chunk_size,
+                                              end / kPreferredRunCount}),
+                                    extent_size));
   std::vector<RunPlacement> runs;
   for (uint64_t offset = volume.runs.empty() ? 0 : volume.runs.back().range.end(); offset < end;
        offset = runs.back().range.end()) {

@@ -91,7 +91,7 @@ class ReplacementPlanner {
     const size_t partner_count = GetPartnerCount(model_);
     if (partner_count == 1) return UINT64_MAX;
     uint64_t size = space_.SumIncomingSizes();
-    for (const PendingRun& run : runs) size += run.volume->record.runs[run.index].range.length;
+    for (const PendingRun& run : runs) size += run.volume->record.runs[run.index].GetReservedSize();
     return std::max(size / partner_count,
                     static_cast<uint64_t>(model_.disk_costs.mean_capacity / 2));
   }
@@ -163,9 +163,10 @@ class ReplacementPlanner {
                                  .is_striped = gear > 0 && ShouldStripeLaterHomes(model_, volume),
                                  .is_repair = is_repair,
                                  .volume_size = volume.size,
-                                 .min_size = volume.runs[run.index].range.length,
+                                 .min_size = volume.runs[run.index].GetReservedSize(),
                                  .other_homes = other_homes,
-                                 .max_incoming_size = is_repair ? max_incoming_size_ : UINT64_MAX};
+                                 .max_incoming_size = is_repair ? max_incoming_size_ : UINT64_MAX,
+                                 .ignores_overcommit_ratio = true};
     const auto is_eligible = [&](NodeId node) {
       return is_repair || !MayMergeRacks(source->node, node, other_homes);
     };

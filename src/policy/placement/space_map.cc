@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "metadata/home_checkpoint_limits.h"
+#include "metadata/thin_volume.h"
 
 namespace spindown {
 namespace {
@@ -64,6 +65,8 @@ void SpaceMap::UpdateNodes(const ClusterObservation& cluster, std::span<const Di
                             !absl::c_linear_search(lost_disks, disk.id);
       space.capacity = space.accepts_homes ? home_capacity : 0;
       space.capacity -= std::min(space.capacity, observed.GetUnlistedBytes(disk.id.index));
+      space.max_size = static_cast<uint64_t>(static_cast<double>(space.capacity) *
+                                             model_.config.policy.overcommit_ratio);
       space.max_home_count = GetMaxHomeCount(home_capacity);
       space.reserved_home_count = GetReservedHomeCount(home_capacity);
       space.free_size = space.ComputeFreeSize();
@@ -88,6 +91,7 @@ void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout)
     DiskUsage& disk_usage = usage.disks[disk] =
         MakeUsage({.is_archive = is_archive, .is_first_gear = true, .volume_size = record.size},
                   footprint.first_gear_bytes, footprint.home_count);
+    disk_usage.unreserved_size = footprint.unreserved_bytes;
     disk_usage.Add(MakeUsage({.is_archive = is_archive},
                              footprint.other_gear_bytes + footprint.departing_bytes, 0),
                    1);
@@ -268,7 +272,8 @@ SpaceMap::DiskUsage SpaceMap::MakeUsage(const HomeRequest& request, uint64_t siz
           .archive_size = request.is_archive ? size : 0,
           .first_gear_archive_size = request.is_first_gear && request.is_archive ? size : 0,
           .small_volume_size = IsSmall(request) ? size : 0,
-          .home_count = home_count};
+          .home_count = home_count,
+          .unreserved_size = request.unreserved_size};
 }
 
 void SpaceMap::CountVolume(const VolumeUsage& usage, int sign) {
@@ -343,7 +348,7 @@ size_t SpaceMap::GetStripeWidth(const HomeRequest& request) const {
 
 SpaceMap::Fit SpaceMap::GetFit(DiskId id, const Query& query) const {
   const DiskSpace& disk = nodes_[id.node].disks[id.index];
-  if (disk.free_size < query.min_size ||
+  if (disk.GetAvailableSize(query) < query.min_size ||
       (!query.may_use_reserved_homes && disk.has_only_reserved_homes())) {
     return Fit::kFull;
   }
@@ -554,10 +559,26 @@ void SpaceMap::DiskUsage::Add(const DiskUsage& other, int sign) {
   small_volume_size += sign * other.small_volume_size;
   home_count += sign * other.home_count;
   incoming_size += sign * other.incoming_size;
+  unreserved_size += sign * other.unreserved_size;
+}
+
+uint64_t SpaceMap::DiskSpace::ComputeUnreservedSize() const {
+  if (usage.home_count >= max_home_count) return 0;
+  return capacity - std::min(capacity, usage.size - usage.unreserved_size);
+}
+
+uint64_t SpaceMap::DiskSpace::ComputeSizeBeyondMargin() const {
+  const uint64_t size = ComputeUnreservedSize();
+  return size - std::min(size, GetGrowthMargin(capacity, usage.unreserved_size));
 }
 
 uint64_t SpaceMap::DiskSpace::ComputeFreeSize() const {
-  return usage.home_count >= max_home_count ? 0 : capacity - std::min(capacity, usage.size);
+  return std::min(ComputeSizeBeyondMargin(), max_size - std::min(max_size, usage.size));
+}
+
+uint64_t SpaceMap::DiskSpace::GetAvailableSize(const HomeRequest& request) const {
+  if (request.is_repair || request.is_internal) return ComputeUnreservedSize();
+  return request.ignores_overcommit_ratio ? ComputeSizeBeyondMargin() : free_size;
 }
 
 bool SpaceMap::Query::HasNode(NodeId node) const {

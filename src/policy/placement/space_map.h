@@ -30,6 +30,9 @@ struct HomeRequest {
   bool may_use_reserved_homes = true;   // See GetReservedHomeCount.
   // A node that would receive more than this by copies is used only if no other one is suitable.
   uint64_t max_incoming_size = UINT64_MAX;
+  uint64_t unreserved_size = 0;  // Of the size that is passed to Reserve.
+  // For a move that cannot wait. A repair also ignores the margin; see GetGrowthMargin.
+  bool ignores_overcommit_ratio = false;
 };
 
 // The space of all disks. It fills servers one after another, each with one gear of either archives
@@ -47,7 +50,8 @@ class SpaceMap {
     uint64_t first_gear_archive_size = 0;
     uint64_t small_volume_size = 0;
     uint64_t home_count = 0;
-    uint64_t incoming_size = 0;  // Of the homes whose copy is unfinished.
+    uint64_t incoming_size = 0;    // Of the homes whose copy is unfinished.
+    uint64_t unreserved_size = 0;  // The part of `size` that thin runs have not reserved.
 
     // `sign` is 1 or -1.
     void Add(const DiskUsage& other, int sign);
@@ -73,12 +77,22 @@ class SpaceMap {
   bool AcceptsHomes(DiskId disk) const { return nodes_[disk.node].disks[disk.index].accepts_homes; }
   // True if a disk has at most its reserved homes left.
   bool HasFullHomeList() const;
-  // 0 for a disk that accepts no homes, or whose home list is full.
+  // 0 for a disk that accepts no homes, or whose home list is full. It is within
+  // policy.overcommit_ratio, and leaves a margin for the growth of thin runs.
   uint64_t GetFreeSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].free_size; }
-  uint64_t GetUsedSize(DiskId disk) const { return nodes_[disk.node].disks[disk.index].usage.size; }
   uint64_t SumIncomingSizes() const;
   // The free space that runs of the largest size can use.
   uint64_t SumUsableSizes() const;
+  // Like GetFreeSize, for the reservation of a repair or of a snapshot store, which ignore both.
+  uint64_t GetUnreservedSize(DiskId disk) const {
+    return nodes_[disk.node].disks[disk.index].ComputeUnreservedSize();
+  }
+  // The reservations of its homes.
+  uint64_t GetUsedSize(DiskId disk) const {
+    return GetUsage(disk).size - GetUsage(disk).unreserved_size;
+  }
+  const DiskUsage& GetUsage(DiskId disk) const { return nodes_[disk.node].disks[disk.index].usage; }
+  uint64_t GetCapacity(DiskId disk) const { return nodes_[disk.node].disks[disk.index].capacity; }
 
   // The first homes of such a volume are striped, because one disk cannot absorb its bursts.
   bool IsSmallVolume(uint64_t size) const;
@@ -96,13 +110,17 @@ class SpaceMap {
   struct DiskSpace {
     bool accepts_homes = false;
     uint64_t capacity = 0;
+    uint64_t max_size = 0;  // The capacity times policy.overcommit_ratio.
     uint64_t max_home_count = 0;
     uint64_t reserved_home_count = 0;
     uint64_t free_size = 0;
     size_t volume_count = 0;
     DiskUsage usage;
 
+    uint64_t ComputeUnreservedSize() const;
+    uint64_t ComputeSizeBeyondMargin() const;
     uint64_t ComputeFreeSize() const;
+    uint64_t GetAvailableSize(const HomeRequest& request) const;
     bool has_only_reserved_homes() const {
       return usage.home_count + reserved_home_count >= max_home_count;
     }

@@ -56,11 +56,13 @@ void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
     (disk == run.disks.front() ? footprint.first_gear_bytes : footprint.other_gear_bytes) +=
         run.range.length;
     ++footprint.home_count;
+    footprint.unreserved_bytes += run.unreserved_size;
   }
   for (const HomeRecord& home : homes) {
     if (!absl::c_linear_search(run.disks, home.disk)) {
       layout.footprints[home.disk].departing_bytes += run.range.length;
       ++layout.footprints[home.disk].home_count;
+      layout.footprints[home.disk].unreserved_bytes += run.unreserved_size;
     }
   }
 }

@@ -28,6 +28,7 @@ struct DiskFootprint {
   uint64_t other_gear_bytes = 0;
   uint64_t departing_bytes = 0;  // Of homes that the manager drops when their move completes.
   uint64_t home_count = 0;
+  uint64_t unreserved_bytes = 0;  // The part of the other bytes that thin runs have not reserved.
 };
 
 // A summary of a volume's placement. Every plan scans its groups several times, so they are

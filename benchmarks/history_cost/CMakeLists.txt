@@ -1,0 +1,3 @@
+add_executable(history_cost EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(history_cost PRIVATE spindown_controller)
+set_target_properties(history_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
