@@ -34,6 +34,7 @@ struct SimulateOptions {
   std::optional<uint32_t> rack_count;
   std::optional<uint32_t> volumes_per_server;
   std::optional<uint32_t> max_queue_depth;
+  uint32_t import_count = 0;
   std::string backup_mode;  // Empty for that of the workload.
   std::string events_path;
   std::vector<std::string> compared_policies;
@@ -163,6 +164,7 @@ Result<Scenario> BuildScenario(const SimulateOptions& options, const Config& con
   scenario.workload = workload.ApplyClassOption(std::move(scenario.workload));
   scenario.aging_seed = workload.GetAgingSeed();
   scenario.max_queue_depth = options.max_queue_depth.value_or(scenario.max_queue_depth);
+  scenario.concurrent_import_count = options.import_count;
   scenario.should_keep_logs = options.should_keep_logs;
   if (options.backup_mode == "none") scenario.backup_mode = BackupMode::kNone;
   if (options.backup_mode == "snapshot") scenario.backup_mode = BackupMode::kSnapshot;
@@ -293,6 +295,10 @@ void AddSimulateCommand(Command root) {
                  "Divide a synthetic workload among this many unlabelled volumes for each server, "
                  "with tenants and guests. Default: 50 for the provider workloads.")
       .RequireRange(1, 1000);
+  command
+      .AddOption("--imports", options.import_count,
+                 "Also import this many new volumes of 1 TB at once, each from its own host.")
+      .RequireRange(0, 1000);
   command
       .AddOption("--queue-depth", options.max_queue_depth,
                  "Most requests in flight on one volume. Default: 16 with --volumes-per-server, "

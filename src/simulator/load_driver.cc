@@ -18,9 +18,10 @@ constexpr uint64_t kMaxLoggedStaleReadCount = 10;
 
 }  // namespace
 
-Task<Result<>> LoadDriver::OpenVolumes(const std::vector<WorkloadVolume>& volumes) {
+Task<Result<>> LoadDriver::OpenVolumes(const std::vector<WorkloadVolume>& volumes,
+                                       bool has_own_gateway) {
   for (const WorkloadVolume& volume : volumes) {
-    if (connections_.size() % kVolumesPerGateway == 0) {
+    if (has_own_gateway || connections_.size() % kVolumesPerGateway == 0) {
       gateways_.emplace_back(cluster_, fmt::format("gateway{}:7000", gateways_.size() + 1));
     }
     auto connection = co_await gateways_.back().client->Open(volume.name);

@@ -30,8 +30,9 @@ class LoadDriver final : public MonitoredLoad {
         recorder_(recorder) {}
 
   // Connects to `volumes`, which get the next volume indexes, and disconnects the detached ones.
-  // Calls must not overlap.
-  Task<Result<>> OpenVolumes(const std::vector<WorkloadVolume>& volumes);
+  // With `has_own_gateway`, each gets a new host. Calls must not overlap.
+  Task<Result<>> OpenVolumes(const std::vector<WorkloadVolume>& volumes,
+                             bool has_own_gateway = false);
   bool IsAttached(uint32_t volume_index) const { return connections_[volume_index] != nullptr; }
   // Requires IsAttached(`volume_index`).
   VolumeConnection& GetConnection(uint32_t volume_index) { return *connections_[volume_index]; }

@@ -63,9 +63,10 @@ struct Scenario {
   // The client of a volume delays a request while this many are in flight.
   uint32_t max_queue_depth = UINT32_MAX;
   BackupMode backup_mode = BackupMode::kNone;
-  double import_bytes_per_second = 0;  // See PlanImports.
-  std::optional<Duration> flow_step;   // Set to run the flow model instead of the real nodes.
-  uint32_t hourly_window_count = 32;   // Of the flow model; see LatencySampler.
+  double import_bytes_per_second = 0;    // See PlanImports.
+  uint32_t concurrent_import_count = 0;  // See PlanConcurrentImports.
+  std::optional<Duration> flow_step;     // Set to run the flow model instead of the real nodes.
+  uint32_t hourly_window_count = 32;     // Of the flow model; see LatencySampler.
 };
 
 // The workloads of workload/catalog.h, and those that add caps, faults, snapshots or imports.

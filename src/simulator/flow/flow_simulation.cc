@@ -152,7 +152,8 @@ Result<SimulationResult> RunFlowSimulation(Scenario scenario, const SimulationOu
        {std::pair(scenario.preparation != nullptr, "prefilled logs"),
         std::pair(counter == nullptr, "traces"),
         std::pair(!scenario.events.empty(), "caps or faults"),
-        std::pair(scenario.import_bytes_per_second > 0, "imports"),
+        std::pair(scenario.import_bytes_per_second > 0 || scenario.concurrent_import_count > 0,
+                  "imports"),
         std::pair(scenario.backup_mode == BackupMode::kIncremental, "incremental backups")}) {
     if (is_used) {
       return MakeError(ErrorCode::kInvalidArgument,
