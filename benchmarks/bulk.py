@@ -12,18 +12,22 @@ from benchmarks.systems import run_cluster
 from benchmarks.tables import format_spread, print_header, print_row
 from harness.commands import BINARY, run_program
 from harness.ports import reserve_ports
-from harness.sustained_load import GIB, MIB, Load, simulate_load
+from harness.sustained_load import GIB, MIB, Load, simulate_imports, simulate_load
 
 
 def measure_real_imports(binary: Path, _seed: int) -> Results:
-    """Six clients overwrite 160 MiB each, which exceeds their scaled backlog bound."""
+    """Six clients overwrite 160 MiB each, which exceeds their scaled backlog bound.
+
+    The volumes have the size of a disk, so that their first runs lie on different disks, as the
+    later runs of any import do.
+    """
     settings = {"manager.max_offloaded_size": "128M", "node.cache_size": "256M"}
     with (
         reserve_ports() as port,
         run_cluster(port, settings, binary, nodes=10, disks_per_node=4) as cluster,
         ThreadPoolExecutor(6) as pool,
     ):
-        uris = [cluster.create_volume(f"volume{index}", "100G") for index in range(6)]
+        uris = [cluster.create_volume(f"volume{index}", "800G") for index in range(6)]
         jobs = list(pool.map(partial(run_fio, rw="write", bs="1M", iodepth=16, size="160M"), uris))
     seconds = max(job["runtime"] for job in jobs) / 1000
     return {
@@ -45,14 +49,16 @@ def measure_empty_image(binary: Path, _seed: int) -> Results:
 
 # A tenth of the default, so that the database reaches its bound within minutes.
 SCALED_BOUND = ("--set", "manager.max_map_entry_count=800000")
+DATABASE_DEPTH = ("--queue-depth", 64)
 LOADS = {
-    "import": Load(True, 120, 3600),
-    "import-overload": Load(True, 750, 3600),
-    "many-imports": Load(True, 60, 900, volume_count=16, idle_volume_count=80),
-    "database": Load(False, 300, 3600, options=SCALED_BOUND),
+    "overwrite": Load(True, 750, 3600),
+    "database": Load(False, 4000, 2700, options=DATABASE_DEPTH, volume_size=200 * GIB),
+    "database-in-large-volume": Load(False, 4000, 2700, options=DATABASE_DEPTH),
     "database-overload": Load(False, 1500, 3000, options=SCALED_BOUND),
 }
 SITUATIONS: dict[str, Callable[[Path, int], Results]] = {
+    "import": partial(simulate_imports, 1, 24, ()),
+    "many-imports": partial(simulate_imports, 36, 20, ()),
     **{name: partial(simulate_load, load) for name, load in LOADS.items()},
     "real-imports": measure_real_imports,
     "empty-image": measure_empty_image,

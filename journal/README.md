@@ -45,6 +45,8 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 - [Read-ahead for reordered scans](reordered-scans.md)
 - [Reclaim beside large writes](reclaim-deferral.md)
 - [Sustained writes](write-pacing.md)
+- [Wide imports](wide-imports.md)
+- [Write-heavy volumes](write-heavy-volumes.md)
 - [Fair shares](fair-shares.md)
 - [The manager's state: commit order, redirect map and snapshots](manager-state.md)
 - [Waiting reads and the gateway's memory](gateway-memory.md)

@@ -35,7 +35,9 @@ The delay from 90% of the bound remains, for a backlog that no home can reclaim.
 - I blamed the slow reclaim of many imports on appends that starve the reads of their log. Urgent priority gained nothing (backlog 276 GiB
   after 9 minutes, against 278), and neither did a read of 1 MiB every 25 ms. The cause was the hedges.
 
-## What stands in the way
+## What stood in the way
+
+[Wide imports](wide-imports.md) and [write-heavy volumes](write-heavy-volumes.md) continue from here.
 
 | Target | Measured | Obstacle |
 | --- | --- | --- |

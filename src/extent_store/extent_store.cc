@@ -330,12 +330,21 @@ class DiskExtentStore final : public ExtentStore {
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "ranges must be nonempty, sorted and disjoint");
     }
+    if (!request.records.empty() &&
+        (request.records.size() != request.ranges.size() ||
+         std::ranges::max(request.records, {}, &SourceRecord::source_index).source_index >=
+             request.log_sources.size())) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "records must have one element of log_sources for each range");
+    }
     CopyOperation copy{request};
-    const Result<EmptyResponse> written = co_await WriteHome({.header = request.header,
-                                                              .home = request.home,
-                                                              .priority = request.priority,
-                                                              .sequence = request.sequence},
-                                                             &copy);
+    const Result<EmptyResponse> written =
+        co_await WriteHome({.header = request.header,
+                            .home = request.home,
+                            .priority = request.priority,
+                            .sequence = request.sequence,
+                            .store_version = request.store_version},
+                           &copy);
     if (!written) co_return ForwardError(written);
     co_return copy.response;
   }
@@ -370,7 +379,7 @@ class DiskExtentStore final : public ExtentStore {
     if (!status) co_return ForwardError(status);
     HomeDisk& disk = *disks_[request.home.disk_index];
     const uint64_t memory_size =
-        (copy != nullptr ? HomeCopy::kMaxMemorySize : request.GetDataSize()) +
+        (copy != nullptr ? HomeCopy::GetMaxMemorySize(copy->request) : request.GetDataSize()) +
         (disk.is_mounted()
              ? disk.data().GetWriteBufferSize(request.pieces.size() + request.zero_ranges.size())
              : 0);
@@ -394,6 +403,8 @@ class DiskExtentStore final : public ExtentStore {
                           request.sequence, (*home)->last_accepted_write.second);
     }
     (*home)->last_accepted_write = position;
+    (*home)->first_awaited_sequence =
+        request.awaited_sequence != 0 ? request.awaited_sequence : request.sequence;
     status = co_await ApplyWrite(disk, **home, request, copy);
     if ((*home)->is_dropped) co_return MakeDroppedError(**home);
     // The manager retries kLimitExceeded without a bound, but this limit can need its repair.
@@ -407,7 +418,7 @@ class DiskExtentStore final : public ExtentStore {
     const Semaphore::Permit permit = co_await home.write_lock.Acquire();
     // The manager has given this request up, and its retries must not queue behind it.
     if (const auto [epoch, sequence] = home.last_accepted_write;
-        epoch == request.header.epoch && sequence != request.sequence) {
+        epoch == request.header.epoch && request.sequence < home.first_awaited_sequence) {
       co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} was superseded by {}",
                           request.sequence, sequence);
     }

@@ -5,13 +5,13 @@
 
 #include "base/byte_ranges.h"
 #include "base/payload_cursor.h"
-#include "rpc/rpc.h"
 
 namespace spindown {
 namespace {
 
 // The target takes no reclaim during a request, and the disks idle for about 30 ms between two.
 constexpr Duration kMaxCopyTime = 1s;  // Model time.
+constexpr Duration kMaxReclaimTime = 2s;
 constexpr size_t kMaxChunkRangeCount = 256;
 constexpr Duration kSourceSilenceTimeout = 5s;
 constexpr Duration kSupersessionCheckInterval = 500ms;
@@ -20,12 +20,14 @@ constexpr Duration kSupersessionCheckInterval = 500ms;
 
 HomeCopy::HomeCopy(HomeCopyOptions options)
     : options_(std::move(options)),
-      end_time_(options_.runtime.model_clock.GetTime() + kMaxCopyTime),
+      end_time_(options_.runtime.model_clock.GetTime() +
+                (options_.request.records.empty() ? kMaxCopyTime : kMaxReclaimTime)),
       remaining_ranges_(options_.request.ranges) {}
 
 Task<Result<CopyHomeResponse>> HomeCopy::CopyRanges() {
   TaskScope workers;
-  for (uint64_t count = 0; count < kChunkCount && !remaining_ranges_.empty(); ++count) {
+  for (uint64_t count = 0; count < GetChunkCount(options_.request) && !remaining_ranges_.empty();
+       ++count) {
     workers.Spawn(CopyChunks());
   }
   co_await workers.Join();
@@ -35,7 +37,12 @@ Task<Result<CopyHomeResponse>> HomeCopy::CopyRanges() {
 
 Task<> HomeCopy::CopyChunks() {
   do {
+    const uint64_t chunk_index = taken_chunk_count_++;
     Result<std::vector<WritePiece>> pieces = co_await ReadChunk(TakeChunk());
+    // Several logs answer in any order, and each chunk out of order would cost a rotation.
+    while (read_chunk_count_ < chunk_index) co_await chunk_read_.Wait();
+    ++read_chunk_count_;
+    chunk_read_.NotifyAll();
     Result<> status = pieces ? Result<>() : ForwardError(pieces);
     if (pieces && status_) status = co_await options_.write_pieces(*std::move(pieces));
     if (status_) status_ = std::move(status);
@@ -43,20 +50,21 @@ Task<> HomeCopy::CopyChunks() {
            options_.runtime.model_clock.GetTime() < end_time_);
 }
 
-ReadHomeRequest HomeCopy::TakeChunk() {
+HomeCopy::Chunk HomeCopy::TakeChunk() {
   const CopyHomeRequest& request = options_.request;
-  ReadHomeRequest chunk{.header = request.header,
-                        .home = request.source,
-                        .priority = request.priority,
-                        .is_paced = request.source_node != request.header.node};
-  chunk.header.node = request.source_node;
-  chunk.header.boot_id = request.source_boot_id;
-  for (uint64_t size = 0; !remaining_ranges_.empty() && size < kChunkSize &&
-                          chunk.ranges.size() < kMaxChunkRangeCount;) {
+  Chunk chunk;
+  for (uint64_t size = 0, count = 0;
+       !remaining_ranges_.empty() && size < kChunkSize && count < kMaxChunkRangeCount; ++count) {
     const ByteRange range = remaining_ranges_.front();
     const ByteRange part =
         GetAlignedPrefix(MakeRange(std::max(range.offset, end_offset_), range.end()), kChunkSize);
-    chunk.ranges.push_back(part);
+    const SourceRecord record =
+        request.records.empty() ? SourceRecord()
+                                : request.records[request.ranges.size() - remaining_ranges_.size()];
+    auto read = std::ranges::find(chunk, record.source_index, &SourceRead::source_index);
+    if (read == chunk.end()) read = chunk.insert(read, {.source_index = record.source_index});
+    read->pieces.push_back({record.index, part});
+    read->size += part.length;
     size += part.length;
     end_offset_ = part.end();
     if (end_offset_ == range.end()) remaining_ranges_ = remaining_ranges_.subspan(1);
@@ -64,33 +72,63 @@ ReadHomeRequest HomeCopy::TakeChunk() {
   return chunk;
 }
 
-Task<Result<std::vector<WritePiece>>> HomeCopy::ReadChunk(ReadHomeRequest chunk) {
-  Runtime& runtime = options_.runtime;
-  const auto ranges = chunk.ranges;
-  uint64_t size = 0;
-  for (const ByteRange range : ranges) size += range.length;
-  if (chunk.is_paced) co_await runtime.clock.SleepUntil(options_.receive_rate.ChargeBytes(size));
+// Writes wait for reclaim, so the limit of copies does not apply to it.
+bool HomeCopy::IsPaced() const {
+  const CopyHomeRequest& request = options_.request;
+  return request.records.empty() && request.source_node != request.header.node;
+}
 
-  const PeerId peer = runtime.network.ResolvePeer(options_.request.source_address);
-  const auto call =
-      CallPeer(runtime.network, peer, std::move(chunk), MakeSilenceTimeout(kSourceSilenceTimeout));
-  while (!call.is_ready() && !options_.is_superseded()) {
-    co_await runtime.clock.WaitFor(call.completed(), kSupersessionCheckInterval);
+PendingCall<DataResponse> HomeCopy::SendRead(const SourceRead& read) const {
+  const CopyHomeRequest& request = options_.request;
+  const auto send = [&](auto message, const std::string& address, NodeId node, BootId boot_id) {
+    message.header = request.header;
+    message.header.node = node;
+    message.header.boot_id = boot_id;
+    Network& network = options_.runtime.network;
+    return CallPeer(network, network.ResolvePeer(address), std::move(message),
+                    MakeSilenceTimeout(kSourceSilenceTimeout));
+  };
+  if (request.records.empty()) {
+    ReadHomeRequest message{
+        .home = request.source, .priority = request.priority, .is_paced = IsPaced()};
+    for (const LogPiece& piece : read.pieces) message.ranges.push_back(piece.range);
+    return send(std::move(message), request.source_address, request.source_node,
+                request.source_boot_id);
   }
-  if (options_.is_superseded()) {
-    co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} was superseded",
-                        options_.request.sequence);
-  }
-  const Result<DataResponse> response = co_await call;
-  if (!response || response->data.size() != size) {
-    co_return MakeError(ErrorCode::kUnavailable, "cannot read offset={} from the source: {}",
-                        ranges.front().offset,
-                        response ? "the response has the wrong size" : response.error().message);
+  const LogSource& source = request.log_sources[read.source_index];
+  return send(ReadLogRequest{.disk_index = source.disk.index,
+                             .stream = source.stream,
+                             .priority = request.log_priority,
+                             .pieces = {read.pieces.begin(), read.pieces.end()}},
+              source.address, source.disk.node, source.boot_id);
+}
+
+Task<Result<std::vector<WritePiece>>> HomeCopy::ReadChunk(Chunk chunk) {
+  Runtime& runtime = options_.runtime;
+  for (SourceRead& read : chunk) {
+    if (IsPaced()) co_await runtime.clock.SleepUntil(options_.receive_rate.ChargeBytes(read.size));
+    read.call = SendRead(read);
   }
   std::vector<WritePiece> pieces;
-  pieces.reserve(ranges.size());
-  PayloadCursor cursor(response->data);
-  for (const ByteRange range : ranges) pieces.push_back({range.offset, cursor.Take(range.length)});
+  for (const SourceRead& read : chunk) {
+    while (!read.call->is_ready() && !options_.is_superseded()) {
+      co_await runtime.clock.WaitFor(read.call->completed(), kSupersessionCheckInterval);
+    }
+    if (options_.is_superseded()) {
+      co_return MakeError(ErrorCode::kOutOfOrder, "sequence={} was superseded",
+                          options_.request.sequence);
+    }
+    const Result<DataResponse> response = co_await *read.call;
+    if (!response || response->data.size() != read.size) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot read offset={} from the source: {}",
+                          read.pieces.front().range.offset,
+                          response ? "the response has the wrong size" : response.error().message);
+    }
+    PayloadCursor cursor(response->data);
+    for (const LogPiece& piece : read.pieces) {
+      pieces.push_back({piece.range.offset, cursor.Take(piece.range.length)});
+    }
+  }
   co_return pieces;
 }
 

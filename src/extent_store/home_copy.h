@@ -1,10 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "rpc/copy_messages.h"
+#include "rpc/log_messages.h"
+#include "rpc/rpc.h"
 #include "runtime/rate_limiter.h"
 #include "runtime/runtime.h"
 
@@ -26,9 +29,15 @@ struct HomeCopyOptions {
 class HomeCopy {
  public:
   static constexpr uint64_t kChunkSize = kMiB;
-  static constexpr uint64_t kChunkCount = 6;
+  // Urgent reads of a log wait for its appends, so they need more chunks in flight. Background ones
+  // can wait for minutes, and must leave memory for other writes.
+  static uint64_t GetChunkCount(const CopyHomeRequest& request) {
+    return request.log_priority == IoPriority::kUrgentReclaim ? 16 : 6;
+  }
   // A chunk ends with the aligned part that fills it.
-  static constexpr uint64_t kMaxMemorySize = 2 * kChunkSize * kChunkCount;
+  static uint64_t GetMaxMemorySize(const CopyHomeRequest& request) {
+    return 2 * kChunkSize * GetChunkCount(request);
+  }
 
   explicit HomeCopy(HomeCopyOptions options);
 
@@ -36,15 +45,29 @@ class HomeCopy {
   Task<Result<CopyHomeResponse>> CopyRanges();
 
  private:
+  // The ranges of a chunk that have one source.
+  struct SourceRead {
+    uint32_t source_index = 0;
+    std::vector<LogPiece> pieces;  // The indexes are 0 if the source is a home.
+    uint64_t size = 0;
+    std::optional<PendingCall<DataResponse>> call;
+  };
+  using Chunk = std::vector<SourceRead>;
+
   Task<> CopyChunks();
   // Returns the next ranges. No checksum unit that one range contains is split between two chunks.
-  ReadHomeRequest TakeChunk();
-  Task<Result<std::vector<WritePiece>>> ReadChunk(ReadHomeRequest chunk);
+  Chunk TakeChunk();
+  bool IsPaced() const;
+  PendingCall<DataResponse> SendRead(const SourceRead& read) const;
+  Task<Result<std::vector<WritePiece>>> ReadChunk(Chunk chunk);
 
   HomeCopyOptions options_;
   TimePoint end_time_;                           // Model time. No chunk starts after it.
   std::span<const ByteRange> remaining_ranges_;  // From `end_offset_` on.
   uint64_t end_offset_ = 0;
+  uint64_t taken_chunk_count_ = 0;
+  uint64_t read_chunk_count_ = 0;  // Without a gap.
+  WaitQueue chunk_read_;
   Result<> status_;
 };
 

@@ -60,6 +60,7 @@ struct LocalHome : boost::intrusive_ref_counter<LocalHome, boost::thread_unsafe_
   uint64_t unmap_count = 0;  // Increases before a fragment of a thin home is freed.
 
   std::pair<Epoch, uint64_t> last_accepted_write;  // Its epoch and sequence.
+  uint64_t first_awaited_sequence = 0;  // In that epoch. The manager has given up the earlier ones.
   Semaphore write_lock{1};
   // The device writes in progress: their epoch, and a volume range that contains them.
   uint32_t active_write_count = 0;

@@ -57,7 +57,7 @@ struct ReportHashes {
         report, activity, [&](const auto& field) { Add(field); }, report.counters,
         report.offloaded_bytes, report.backlog_fraction, report.last_wake_reason,
         report.read_latency_counts, report.open_streams, report.run_read_counts,
-        report.allocated_size);
+        report.run_entry_counts, report.allocated_size);
   }
 
   template <typename T>

@@ -3,6 +3,7 @@
 // The result of each planning pass. A pass reads a constant ClusterModel and returns its result.
 
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -116,6 +117,30 @@ struct CoreSelection {
   NodeTable<bool> is_log_host;
 };
 
+// The resources of the volumes with sustained long writes, such as imports.
+struct BulkPlan {
+  struct Writer {
+    size_t requested_pair_count = 0;
+    NodeId manager = 0;          // Set if it has pairs.
+    std::vector<LogPair> pairs;  // Empty if it shares a log group with other volumes.
+  };
+
+  NodeDemands demands;
+  std::map<VolumeId, Writer> writers;
+  NodeTable<bool> is_host;  // It may have their logs and managers.
+  std::vector<LogPair> pairs;
+  DiskTable<bool> has_log;          // It is in `pairs`.
+  DiskTable<bool> has_active_home;  // Reclaim writes it now or soon.
+  size_t home_stripe_width =
+      0;  // The consecutive runs of a writer that should use different disks.
+
+  // Returns null unless the volume has pairs here.
+  const Writer* FindLoggedWriter(VolumeId id) const {
+    const auto writer = writers.find(id);
+    return writer == writers.end() || writer->second.pairs.empty() ? nullptr : &writer->second;
+  }
+};
+
 struct ReclaimSchedule {
   struct Disk {
     std::optional<TimePoint> catch_up_start;  // Set during a catch-up.
@@ -226,6 +251,7 @@ struct Decisions {
   MigrationBatch migration;
   SwapPlan swaps;
   CoreSelection core;
+  BulkPlan bulk;
   ReclaimSchedule reclaim;
   ScrubPlan scrub;
   ReservePlan reserve;

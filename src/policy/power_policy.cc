@@ -5,6 +5,7 @@
 #include "policy/caps/reserve_planner.h"
 #include "policy/caps/swap_planner.h"
 #include "policy/cluster_model.h"
+#include "policy/logs/bulk_planner.h"
 #include "policy/logs/core_planner.h"
 #include "policy/logs/log_planner.h"
 #include "policy/logs/reclaim_planner.h"
@@ -190,7 +191,7 @@ class PlanningPolicy final : public PowerPolicy {
     std::vector<VolumeId>& ids = plan_.updated_volumes.emplace(model_.updated_ids);
     for (const VolumeModel* volume : model_.updated_volumes) CopyVolumePlan(*volume);
     for (const VolumeId id : ListVolumesWithNewPairs(model_, previous_logs)) {
-      plan_.volumes.at(id).log_pairs = model_.decisions.logs.GetPairs(id);
+      CopyLogPairs(id);
       ids.push_back(id);
     }
     SortAndDeduplicate(ids);
@@ -210,6 +211,7 @@ class PlanningPolicy final : public PowerPolicy {
     store_result(decisions.migration, PlanMigrationBatch(model_));
     decisions.swaps = PlanSwappableNodes(model_);
     store_result(decisions.core, PlanCoreNodes(model_));
+    store_result(decisions.bulk, PlanBulkWriters(model_));
     store_result(decisions.reclaim, PlanCatchUps(model_));
     store_result(decisions.scrub, PlanScrubs(model_));
     store_result(decisions.reserve, PlanShedReserve(model_));
@@ -244,12 +246,22 @@ class PlanningPolicy final : public PowerPolicy {
     VolumePlan& plan = plan_.volumes[volume.id];
     plan.power_state = is_capped ? VolumePowerState::kSleeping : state.power_state;
     plan.reason = is_capped ? "a power cap keeps its servers off" : state.reason;
-    plan.log_pairs = model_.decisions.logs.GetPairs(volume.id);
+    plan.has_sustained_writes = state.has_sustained_writes;
+    CopyLogPairs(volume.id);
     plan.manager = GetManager(volume);
   }
 
   NodeId GetManager(const VolumeModel& volume) const {
-    return IsManagerHeld(model_, volume) ? volume.manager : plan_.volumes.at(volume.id).manager;
+    if (IsManagerHeld(model_, volume)) return volume.manager;
+    const BulkPlan::Writer* const writer = model_.decisions.bulk.FindLoggedWriter(volume.id);
+    return writer != nullptr ? writer->manager : plan_.volumes.at(volume.id).manager;
+  }
+
+  void CopyLogPairs(VolumeId id) {
+    const BulkPlan::Writer* const writer = model_.decisions.bulk.FindLoggedWriter(id);
+    VolumePlan& plan = plan_.volumes.at(id);
+    plan.is_bulk_writer = writer != nullptr;
+    plan.log_pairs = writer != nullptr ? writer->pairs : model_.decisions.logs.GetPairs(id);
   }
 
   ClusterModel model_;

@@ -25,6 +25,7 @@ struct DiskPlan {
   bool is_read_preferred = false;
   bool should_drain_log = false;
   bool is_drain_urgent = false;
+  bool takes_bulk_writes = false;
   std::optional<EnergyCause> cause;  // Set if `directive` keeps the disk spinning.
   bool operator==(const DiskPlan&) const = default;
 };
@@ -47,6 +48,9 @@ struct VolumePlan {
   std::string_view reason;  // A literal, for the event log and `volume explain`.
   NodeId manager = 0;       // A running node, or 0 if there is none.
   std::vector<LogPair> log_pairs;
+  // See VolumeDirective.
+  bool is_bulk_writer = false;
+  bool has_sustained_writes = false;
   bool operator==(const VolumePlan&) const = default;
 };
 

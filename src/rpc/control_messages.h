@@ -150,6 +150,8 @@ struct VolumeReport {
   bool has_only_activity = false;
   // Sorted by run. Each is valid only for `epoch` and `record_revision`.
   std::vector<SpaceRequest> space_requests;
+  // By run index: the entries of the redirect map. Empty without sustained writes.
+  std::vector<uint32_t> run_entry_counts;
 };
 
 inline constexpr std::array<Duration, 11> kReadLatencyBounds = {1ms,  5ms,   10ms, 15ms, 20ms, 30ms,
@@ -174,9 +176,10 @@ struct DiskView {
   bool is_destroyed = false;      // An operator has given up its copies.
   // The bit width of AccessCosts::GetBreakEvenSize. Unset if the device is unknown.
   std::optional<uint8_t> break_even_bit_width;
-  bool is_lost = false;     // Its node is off, and has OffState::is_lost.
-  bool may_return = false;  // Its node is absent, but within its repair delay.
-  bool is_slow = false;     // It or its node is an outlier; see OutlierDetector.
+  bool is_lost = false;            // Its node is off, and has OffState::is_lost.
+  bool may_return = false;         // Its node is absent, but within its repair delay.
+  bool is_slow = false;            // It or its node is an outlier; see OutlierDetector.
+  bool takes_bulk_writes = false;  // Client reads prefer another spinning home.
   bool operator==(const DiskView&) const = default;
 };
 
@@ -204,6 +207,9 @@ struct DiskDirective {
 
 using LogPair = std::array<DiskId, 2>;
 
+// A bulk writer with fewer log pairs keeps its backlog in memory, which spares them all reads.
+inline constexpr size_t kMinWidePairCount = 6;
+
 struct VolumeDirective {
   VolumeId volume = 0;
   Epoch epoch = 0;
@@ -214,6 +220,10 @@ struct VolumeDirective {
   std::vector<LogPair> log_pairs;
   // `power emergency` and `cluster down`: admit no write, and seal every stream.
   bool should_quiesce = false;
+  // Only bulk writers use `log_pairs`. The manager keeps its backlog within them, reclaims
+  // continuously, and uses little of the node's cache.
+  bool is_bulk_writer = false;
+  bool has_sustained_writes = false;  // Its backlog would soon reach its bound without reclaim.
   bool operator==(const VolumeDirective&) const = default;
 };
 

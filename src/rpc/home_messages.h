@@ -100,7 +100,8 @@ struct ListHomeDataRequest {
 // that too many units of the disk are partly valid. kLimitExceeded: the disk's queue is full.
 //
 // The writes to one home are applied in `sequence` order: one whose sequence does not exceed the
-// last accepted one of its epoch gets kOutOfOrder.
+// last accepted one of its epoch gets kOutOfOrder. So does one that still waits for its turn when a
+// later one arrives, unless that names it in `awaited_sequence`.
 struct WriteHomeRequest {
   static constexpr Method kMethod = Method::kWriteHome;
   using Response = EmptyResponse;
@@ -117,6 +118,8 @@ struct WriteHomeRequest {
   // The records of the volume's snapshot store up to this version preserve every unit that the
   // request overwrites. It becomes durable no later than any data of the request.
   Version store_version;
+  // If not 0, the manager still awaits the requests from this sequence on.
+  uint64_t awaited_sequence = 0;
 
   uint64_t GetDataSize() const {
     uint64_t size = 0;

@@ -1,9 +1,9 @@
-"""An import that offers more than its homes can take."""
+"""Imports and databases that offer more than one disk can take."""
 
 import pytest
 
 from harness.commands import BINARY
-from harness.sustained_load import Load, simulate_load
+from harness.sustained_load import Load, simulate_imports, simulate_load
 
 TRANSFER_MIB_PER_SECOND = 160
 SMALL_BACKLOG_OPTIONS = ("--nodes", 6, "--disks-per-node", 4, "--set=manager.max_offloaded_size=2G")
@@ -20,3 +20,10 @@ def test_overloaded_import_keeps_the_rate_of_its_home_disk(load):
     results = simulate_load(load, BINARY, seed=1)
     assert results["MiB/s in the second half"] > 0.8 * TRANSFER_MIB_PER_SECOND
     assert results["Refused writes"] == results["Failovers"] == 0
+
+
+def test_import_into_a_new_volume_gets_the_rate_of_several_disks():
+    """The logs alone would take the first five minutes."""
+    results = simulate_imports(1, 10, (), BINARY, seed=1)
+    assert results["MiB/s in the second half"] > 500
+    assert results["Failed or lost writes"] == results["Failovers"] == 0

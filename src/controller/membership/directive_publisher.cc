@@ -130,20 +130,20 @@ void DirectivePublisher::PublishView(const NodeEntry& node, Publication& publica
   for (uint32_t index = 0; index < record.disk_count; ++index) {
     const DiskPlan plan = GetDiskPlan(node_plan, index);
     const DiskState state = node.observation.disks[index].state;
-    view.disks.push_back(
-        {.state = state == DiskState::kActive ? DiskState::kIdle : state,
-         .reclaim_mode = plan.reclaim_mode,
-         .is_read_preferred = plan.is_read_preferred,
-         .should_drain_log =
-             plan.should_drain_log || is_draining || is_restarting || IsLeaving(record, index),
-         .is_drain_urgent = plan.is_drain_urgent || is_restarting,
-         .is_kept_spinning = !plan.directive.idle_timeout,
-         .is_destroyed = IsDestroyed(record, index),
-         .is_lost =
-             (record.off_state.is_lost && !node.is_running()) || node.IsStoppedForMaintenance(),
-         .may_return =
-             node.IsAbsent() && !node.has_repair_delay_passed && !IsLeaving(record, index),
-         .is_slow = node.observation.is_slow || node.observation.IsDiskSlow(index)});
+    view.disks.push_back({.state = state == DiskState::kActive ? DiskState::kIdle : state,
+                          .reclaim_mode = plan.reclaim_mode,
+                          .is_read_preferred = plan.is_read_preferred,
+                          .should_drain_log = plan.should_drain_log || is_draining ||
+                                              is_restarting || IsLeaving(record, index),
+                          .is_drain_urgent = plan.is_drain_urgent || is_restarting,
+                          .is_kept_spinning = !plan.directive.idle_timeout,
+                          .is_destroyed = IsDestroyed(record, index),
+                          .is_lost = (record.off_state.is_lost && !node.is_running()) ||
+                                     node.IsStoppedForMaintenance(),
+                          .may_return = node.IsAbsent() && !node.has_repair_delay_passed &&
+                                        !IsLeaving(record, index),
+                          .is_slow = node.observation.is_slow || node.observation.IsDiskSlow(index),
+                          .takes_bulk_writes = plan.takes_bulk_writes});
     if (index < record.devices.size()) {
       view.disks.back().break_even_bit_width =
           std::bit_width(record.devices[index].access.GetBreakEvenSize());
@@ -198,11 +198,14 @@ void DirectivePublisher::PublishVolume(VolumeId id) {
     publication.volume_sequences.emplace(publication.volume_sequences.begin() + index);
     position = directives.emplace(position);
   }
+  const VolumePlan* const plan = planner_.FindVolumePlan(id);
   VolumeDirective directive{.volume = id,
                             .epoch = volume->epoch.epoch,
                             .record_revision = volume->record_revision,
                             .log_pairs = planner_.GetLogPairs(id),
-                            .should_quiesce = should_quiesce_};
+                            .should_quiesce = should_quiesce_,
+                            .is_bulk_writer = plan != nullptr && plan->is_bulk_writer,
+                            .has_sustained_writes = plan != nullptr && plan->has_sustained_writes};
   if (*position == directive) return;
   *position = std::move(directive);
   publication.volume_sequences[index] = sequence_ + 1;

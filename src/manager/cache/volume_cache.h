@@ -11,7 +11,8 @@ namespace spindown::manager {
 class VolumeCache {
  public:
   explicit VolumeCache(VolumeContext& volume)
-      : host_(volume.host()),
+      : volume_(volume),
+        host_(volume.host()),
         owner_(host_.cache.AllocateOwnerId()),
         write_buffer_(host_.memory, volume.reclaim_requested()) {}
 
@@ -27,6 +28,9 @@ class VolumeCache {
 
   // Buffers a committed record, and applies it to the cached blocks that it overlaps.
   void ApplyRecord(const LogRecord& record) {
+    if (volume_.directive().is_bulk_writer) {
+      write_buffer_.LimitSize(host_.memory.GetBulkBufferSize());
+    }
     write_buffer_.Append(record);
     if (record.data.empty()) {
       host_.cache.Update(owner_, record.range.offset, Payload::FromZeros(record.range.length));
@@ -38,6 +42,7 @@ class VolumeCache {
   }
 
  private:
+  const VolumeContext& volume_;
   HostContext& host_;
   BlockCache::OwnerId owner_;
   WriteBuffer write_buffer_;

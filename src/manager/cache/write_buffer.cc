@@ -20,8 +20,11 @@ CacheBudget::CacheBudget(MemoryBudget& memory, BlockCache& cache, uint64_t max_s
 }
 
 void CacheBudget::EnforceLimits() {
-  const uint64_t capacity = std::min(max_size_, memory_.cache_capacity());
-  const auto max_buffered_size = static_cast<uint64_t>(capacity * write_buffer_fraction_);
+  const uint64_t capacity = GetCapacity();
+  const uint64_t max_buffered_size = GetMaxBufferedSize();
+  if (reloaded_size_ > max_buffered_size) {
+    for (WriteBuffer* const buffer : buffers_) buffer->DropReloadedThrough({UINT64_MAX});
+  }
   while (buffered_size_ > max_buffered_size) {
     std::ranges::max(buffers_, {}, &WriteBuffer::size_)->DropOldestRecord();
   }
@@ -38,6 +41,7 @@ WriteBuffer::WriteBuffer(CacheBudget& budget, ChangeSignal& flush_requested)
 }
 
 WriteBuffer::~WriteBuffer() {
+  DropReloadedThrough({UINT64_MAX});
   budget_.buffered_size_ -= size_;
   budget_.unflushed_size_ -= unflushed_size_;
   std::erase(budget_.buffers_, this);
@@ -60,13 +64,41 @@ void WriteBuffer::Append(const LogRecord& record) {
 
 std::optional<Payload> WriteBuffer::Read(Version version, ByteRange range) const {
   const Record* const record = FindRecord(version);
-  if (record == nullptr) return std::nullopt;
-  return record->data.Slice(range.offset - record->offset, range.length);
+  if (record != nullptr) return record->data.Slice(range.offset - record->offset, range.length);
+  for (auto [entry, end] = reloaded_.equal_range(version); entry != end; ++entry) {
+    const auto& [offset, data] = entry->second;
+    if (ByteRange{offset, data.size()}.Contains(range)) {
+      return data.Slice(range.offset - offset, range.length);
+    }
+  }
+  return std::nullopt;
+}
+
+void WriteBuffer::AddReloaded(Version version, uint64_t offset, const Payload& data) {
+  const uint64_t size =
+      reloaded_.emplace(version, Record{offset, CompactPayload(data)})->second.GetMemorySize();
+  budget_.reloaded_size_ += size;
+  budget_.buffered_size_ += size;
+  budget_.EnforceLimits();
+}
+
+void WriteBuffer::DropReloadedThrough(Version version) {
+  while (!reloaded_.empty() && reloaded_.begin()->first <= version) {
+    const uint64_t size = reloaded_.begin()->second.GetMemorySize();
+    budget_.reloaded_size_ -= size;
+    budget_.buffered_size_ -= size;
+    reloaded_.erase(reloaded_.begin());
+  }
 }
 
 void WriteBuffer::DropThrough(Version version) {
+  DropReloadedThrough(version);
   while (!records_.empty() && first_version_ <= version) DropOldestRecord();
   budget_.EnforceLimits();
+}
+
+void WriteBuffer::LimitSize(uint64_t max_size) {
+  while (size_ > max_size) DropOldestRecord();
 }
 
 void WriteBuffer::RequestFlush() {

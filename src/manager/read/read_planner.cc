@@ -23,6 +23,10 @@ SourceRank RankUnavailableDisk(NodePowerState power_state) {
   return power_state == NodePowerState::kOff ? SourceRank::kNodeOff : SourceRank::kFailed;
 }
 
+bool IsBusyWithReclaim(const RunTable& runs, const DiskStatus& disk, bool is_client_read) {
+  return runs.bottleneck_disk() == disk.id || (is_client_read && disk.view.takes_bulk_writes);
+}
+
 struct SourceCost {
   SourceRank balancing_rank = SourceRank::kDestroyed;
   uint32_t outstanding_read_count = 0;
@@ -160,7 +164,8 @@ SourceRank ReadPlanner::RankSource(const Source& source) const {
   const bool is_client_read = priority_ == IoPriority::kClientRead;
   if (!is_client_read && !disk.AllowsBackgroundIo()) return SourceRank::kIdleHome;
   if (home != nullptr && home->is_damaged) return SourceRank::kDamagedHome;
-  if (copies_.runs.bottleneck_disk() == disk.id || (home != nullptr && !home->is_readable)) {
+  if (IsBusyWithReclaim(copies_.runs, disk, is_client_read) ||
+      (home != nullptr && !home->is_readable)) {
     return SourceRank::kBottleneckHome;
   }
   return is_client_read && disk.view.is_read_preferred ? SourceRank::kPreferredHome

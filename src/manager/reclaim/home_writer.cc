@@ -125,8 +125,9 @@ Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark
 }
 
 Task<Result<>> HomeWriter::AwaitSentBatch() {
-  if (!call_) co_return {};
-  co_return co_await AwaitResponse();
+  Result<> status;
+  while (status && !sent_batches_.empty()) status = co_await AwaitResponse();
+  co_return status;
 }
 
 Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
@@ -151,13 +152,17 @@ Task<Result<>> HomeWriter::WriteRanges(std::span<const ByteRange> data_ranges,
 }
 
 Task<Result<>> HomeWriter::SendBatch(HomeBatch batch, std::optional<Version> new_watermark) {
-  charge_.SetSize(sent_batch_.data_size() + batch.data_size());
+  uint64_t memory_size = batch.data_size();
+  for (const SentBatch& sent : sent_batches_) memory_size += sent.batch.data_size();
+  charge_.SetSize(memory_size);
   Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(batch, new_watermark);
   if (!pieces) co_return ForwardError(pieces);
-  if (const Result<> written = co_await AwaitSentBatch(); !written) co_return written;
-  sent_batch_ = std::move(batch);
-  sent_watermark_ = new_watermark;
-  SendRequest(*std::move(pieces));
+  const size_t max_other_count = is_pipelined_ && !new_watermark ? 1 : 0;
+  while (sent_batches_.size() > max_other_count) {
+    if (const Result<> written = co_await AwaitResponse(); !written) co_return written;
+  }
+  if (!sent_batches_.empty()) volume_.RecordProbe("manager.home_write_pipelined");
+  SendRequest(sent_batches_.emplace_back(std::move(batch), *std::move(pieces), new_watermark));
   co_return {};
 }
 
@@ -298,52 +303,58 @@ std::vector<WritePiece> HomeWriter::ListZeroFill(const HomeBatch& batch) const {
   return pieces;
 }
 
-void HomeWriter::SendRequest(std::vector<WritePiece> pieces) {
-  sent_pieces_ = pieces;
-  call_ = volume_.CallNode(disk_, boot_id_,
-                           WriteHomeRequest{.home = reference_,
-                                            .priority = priority_,
-                                            .sequence = ++GetHome().write_sequence,
-                                            .pieces = std::move(pieces),
-                                            .zero_ranges = sent_batch_.zero_ranges_,
-                                            .new_watermark = sent_watermark_,
-                                            .completes_home = completes_home_,
-                                            .store_version = runs_.GetStoreVersion()},
-                           GetTimeout());
+void HomeWriter::SendRequest(SentBatch& sent) {
+  uint64_t awaited_sequence = 0;
+  for (const SentBatch& other : sent_batches_) {
+    if (&other != &sent) awaited_sequence = other.sequence;
+  }
+  sent.sequence = ++GetHome().write_sequence;
+  sent.call = volume_.CallNode(disk_, boot_id_,
+                               WriteHomeRequest{.home = reference_,
+                                                .priority = priority_,
+                                                .sequence = sent.sequence,
+                                                .pieces = sent.pieces,
+                                                .zero_ranges = sent.batch.zero_ranges_,
+                                                .new_watermark = sent.watermark,
+                                                .completes_home = completes_home_,
+                                                .store_version = runs_.GetStoreVersion(),
+                                                .awaited_sequence = awaited_sequence},
+                               GetTimeout());
 }
 
 Task<Result<>> HomeWriter::AwaitResponse() {
+  SentBatch& sent = sent_batches_.front();
   for (int attempt_count = 0, refusal_count = 0;;) {
-    while (!call_->is_ready()) {
+    while (!sent.call->is_ready()) {
       if (IsTargetLost()) co_return MakeError(ErrorCode::kUnavailable, "the home is unavailable");
-      co_await volume_.clock().WaitFor(call_->completed(), kTargetPollInterval);
+      co_await volume_.clock().WaitFor(sent.call->completed(), kTargetPollInterval);
     }
-    const Result<EmptyResponse> response = co_await *call_;
+    const Result<EmptyResponse> response = co_await *sent.call;
     if (!GetHome().HasData()) {
       co_return MakeError(ErrorCode::kConflict, "home {} has become a placeholder", home_id_);
     }
     if (response) {
-      call_.reset();
-      sent_pieces_.clear();
+      sent_batches_.erase(sent_batches_.begin());
       GetHome().verified_boot_id = boot_id_;
       co_return {};
     }
-    runs_.HandleHomeError(run_, home_id_, response.error(), sent_batch_.ListEndSectors());
+    runs_.HandleHomeError(run_, home_id_, response.error(), sent.batch.ListEndSectors());
     if (HasError(response, ErrorCode::kLimitExceeded) ||
         (HasError(response, ErrorCode::kConflict) && ++refusal_count < kMaxRefusalCount)) {
       co_await volume_.model_clock().SleepFor(kRefusalDelay);
-      SendRequest(std::exchange(sent_pieces_, {}));
+      SendRequest(sent);
       continue;
     }
-    // kOutOfOrder answers the second delivery of a duplicated request.
+    // kOutOfOrder answers the second delivery of a duplicated request, or one that was overtaken.
     if (++attempt_count == kMaxAttemptCount ||
         (!IsTransportError(response) && !HasError(response, ErrorCode::kOutOfOrder))) {
       co_return ForwardError(response);
     }
     volume_.RecordProbe("manager.home_write_retried");
-    Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(sent_batch_, sent_watermark_);
+    Result<std::vector<WritePiece>> pieces = co_await PrepareBatch(sent.batch, sent.watermark);
     if (!pieces) co_return ForwardError(pieces);
-    SendRequest(*std::move(pieces));
+    sent.pieces = *std::move(pieces);
+    SendRequest(sent);
   }
 }
 

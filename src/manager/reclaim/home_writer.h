@@ -22,6 +22,7 @@ class HomeBatch {
   void AllowZeroFill(RangeSet ranges) { fillable_ranges_ = std::move(ranges); }
   // For a batch without ranges and entries: it writes `pieces`, which no log or home has.
   void SetPieces(std::vector<WritePiece> pieces) { pieces_ = std::move(pieces); }
+  std::span<const Redirect> entries() const { return entries_; }
   uint64_t data_size() const { return data_size_; }
   bool IsEmpty() const { return data_ranges_.empty() && zero_ranges_.empty(); }
   bool IsFull() const {
@@ -80,6 +81,9 @@ class HomeWriter {
 
   // Completes when `batch` is sent. After a failure, no other call is allowed.
   Task<Result<>> WriteBatch(HomeBatch batch) { return SendBatch(std::move(batch), std::nullopt); }
+  // Lets WriteBatch send a batch while one other is in flight, so that the disk need not wait for
+  // its transfer. A batch with a watermark still waits for all others.
+  void EnablePipelining() { is_pipelined_ = true; }
   // Completes when no batch is in flight.
   Task<Result<>> AwaitSentBatch();
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
@@ -92,6 +96,14 @@ class HomeWriter {
                              std::span<const ByteRange> zero_ranges);
 
  private:
+  struct SentBatch {
+    HomeBatch batch;
+    std::vector<WritePiece> pieces;
+    std::optional<Version> watermark;
+    uint64_t sequence = 0;
+    std::optional<PendingCall<EmptyResponse>> call;
+  };
+
   Task<Result<>> SendBatch(HomeBatch batch, std::optional<Version> new_watermark);
   // Reads `batch`, and preserves what it would take from a snapshot.
   Task<Result<std::vector<WritePiece>>> PrepareBatch(HomeBatch& batch,
@@ -104,7 +116,8 @@ class HomeWriter {
   Task<std::optional<ByteRange>> ExtendLostRange(ByteRange range);
   void PlanBatch(HomeBatch& batch, RangeReader& reader);
   std::vector<WritePiece> ListZeroFill(const HomeBatch& batch) const;
-  void SendRequest(std::vector<WritePiece> pieces);
+  void SendRequest(SentBatch& sent);
+  // Retries the oldest batch in flight until it succeeds, and then removes it.
   Task<Result<>> AwaitResponse();
 
   const VolumeCopies& copies_;
@@ -119,11 +132,8 @@ class HomeWriter {
   RangeSet omitted_ranges_;
   bool completes_home_ = false;
   MemoryCharge charge_{volume_.host().runtime.memory, MemoryUse::kBackgroundReads};
-  // The request in flight.
-  HomeBatch sent_batch_;
-  std::vector<WritePiece> sent_pieces_;
-  std::optional<Version> sent_watermark_;
-  std::optional<PendingCall<EmptyResponse>> call_;
+  bool is_pipelined_ = false;
+  std::vector<SentBatch> sent_batches_;  // In flight, the oldest first.
 };
 
 }  // namespace spindown::manager

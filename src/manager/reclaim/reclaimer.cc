@@ -5,6 +5,7 @@
 #include <numbers>
 #include <utility>
 
+#include "manager/reclaim/direct_reclaim.h"
 #include "manager/repair/home_repair.h"
 #include "manager/repair/range_copier.h"
 #include "manager/state/byte_ranges.h"
@@ -41,6 +42,9 @@ constexpr int kPassOverrunFactor = 2;  // A pass may take this multiple of its p
 constexpr Duration kCopyTime = 5s;
 constexpr Duration kUrgentCopyTime = 1s;
 constexpr uint64_t kMaxRelayedLength = kMiB;
+// A pass of a bulk writer starts at the first size, and frees log space after at most the second.
+constexpr uint64_t kMinBulkPassSize = 64 * kMiB;
+constexpr uint64_t kMaxBulkPassSize = kGiB;
 constexpr Duration kMaxQueuePenalty = 5min;  // Model time.
 
 // Volumes that start together would otherwise run all their lazy passes together. Multiples of the
@@ -67,11 +71,14 @@ Task<> Reclaimer::RunLoop() {
   ChangeSignal::Subscription requests(volume_.reclaim_requested(), volume_.model_clock());
   while (true) {
     DropReclaimedBuffers();
+    reloader_.Update();
     const bool has_large_backlog = pressure_.GetShareFraction() >= kLazyBacklogThreshold;
     pressure_.UpdatePacing(has_large_backlog && CanReduceBacklog());
     UpdateBottleneckDisk();
     AdvanceLazyVersion();
-    const bool needs_polling = StartDueWorkers() || has_large_backlog;
+    const bool needs_polling =
+        StartDueWorkers() || has_large_backlog ||
+        (volume_.directive().has_sustained_writes && runs_.backlog().entry_count > 0);
     pressure_.reclaim_meter().SetActive(CountWorkers() > 0, volume_.clock().GetTime());
     const bool has_backlog = runs_.backlog().entry_count > 0;
     co_await volume_.clock().SleepFor(kMinCheckInterval);
@@ -107,7 +114,9 @@ bool Reclaimer::StartDueWorkers() {
       uint32_t& worker_count = worker_counts_[home.disk];
       const uint32_t queued_count =
           pressure_.IsSpaceNeeded() ? queued_worker_counts_[home.disk] : 0;
-      if (worker_count < kMaxWorkersPerDisk + queued_count) {
+      // The passes of a bulk writer are sequential, so a second one would only add seeks.
+      const uint32_t max_count = volume_.directive().is_bulk_writer ? 1 : kMaxWorkersPerDisk;
+      if (worker_count < max_count + queued_count) {
         workers_.Spawn(SweepDisk(home.status, IncrementScoped(worker_count)));
       }
     }
@@ -142,20 +151,25 @@ Duration Reclaimer::GetEagerBatchAge(const DiskStatus& disk) const {
   return std::clamp(busy_time / kMinEagerPassCount, kEagerBatchAge, kMaxEagerBatchAge);
 }
 
+// A bulk writer has its own logs, so only it waits for its reclaim.
 bool Reclaimer::IsUrgent(const Run& run, const Home& home) const {
   return run.LacksVersion(home, run.urgent_version) || pressure_.IsReclaimForced(run, home) ||
-         pressure_.GetPacingLevel() > 0 || (!home.is_readable && releaser_.IsForced(run));
+         (pressure_.GetPacingLevel() > 0 && !volume_.directive().is_bulk_writer) ||
+         (!home.is_readable && releaser_.IsForced(run));
 }
 
 bool Reclaimer::IsPassDue(const Run& run, const Home& home) const {
   if (releaser_.NeedsGain(run, home)) return true;
-  if (!run.HasPendingData(home)) return false;
+  if (!run.HasPendingData(home) || reloader_.ShouldWait(run, home)) return false;
   if (pressure_.IsReclaimForced(run, home) || pressure_.GetPacingLevel() > 0) return true;
   const ReclaimMode mode = home.status->view.reclaim_mode;
   if (mode == ReclaimMode::kNone) return false;
+  const bool is_bulk_writer = volume_.directive().is_bulk_writer;
   return run.LacksVersion(home, run.urgent_version) ||
+         (is_bulk_writer && home.pending_size >= kMinBulkPassSize) ||
+         reloader_.GetPassLimit(run, home) ||
          home.pending_after < std::max(lazy_version_, write_buffer_.flush_version()) ||
-         (mode == ReclaimMode::kEager &&
+         ((mode == ReclaimMode::kEager || is_bulk_writer) &&
           volume_.model_clock().GetTime() - home.pending_since >= GetEagerBatchAge(*home.status));
 }
 
@@ -175,7 +189,9 @@ bool Reclaimer::HasDueWork(const Run& run, const Home& home) const {
 
 Task<> Reclaimer::SweepDisk(const DiskStatus* disk, [[maybe_unused]] ScopedCount worker_count) {
   for (size_t index = 0; index < runs_.size(); ++index) {
-    if (pressure_.IsSpaceNeeded()) index = FindOldestDueRun(disk);
+    if (pressure_.IsSpaceNeeded() || volume_.directive().has_sustained_writes) {
+      index = FindOldestDueRun(disk);
+    }
     if (index == runs_.size()) break;
     Run& run = runs_[index];
     const auto is_due = [&](const Home& home) {
@@ -213,7 +229,7 @@ std::map<DiskId, Version> Reclaimer::ListOldestPendingVersions() const {
 
 void Reclaimer::UpdateBottleneckDisk() {
   runs_.set_bottleneck_disk(std::nullopt);
-  if (!pressure_.AreWritesDelayed()) return;
+  if (!pressure_.AreWritesDelayed() && !reloader_.is_active()) return;
   const std::map<DiskId, Version> oldest_versions = ListOldestPendingVersions();
   const auto oldest =
       std::ranges::min_element(oldest_versions, {}, [](const auto& entry) { return entry.second; });
@@ -253,6 +269,23 @@ size_t Reclaimer::FindOldestDueRun(const DiskStatus* disk) const {
 }
 
 Version Reclaimer::SelectPassVersion(const Run& run, const Home& home) const {
+  const std::optional<Version> limit = reloader_.GetPassLimit(run, home);
+  if (!limit) {
+    return std::min(SelectOldestPart(run, home), reloader_.GetMaxBufferedPassVersion(run, home));
+  }
+  if (*limit > home.pending_after || !reloader_.IsStalled()) {
+    return std::min(*limit, SelectOldestPart(run, home));
+  }
+  return run.FindOldestPart(home, 0, kMinPassEntryCount, kMinPassSize, UINT64_MAX);
+}
+
+Version Reclaimer::SelectOldestPart(const Run& run, const Home& home) const {
+  if (volume_.directive().is_bulk_writer && !pressure_.AreWritesDelayed() && home.is_readable) {
+    const uint64_t max_size = std::min({kMaxBulkPassSize, run.range().length / kMinPassesPerBound,
+                                        volume_.config().max_offloaded_size / kMinPassesPerBound});
+    const Version version = run.FindOldestPart(home, 0, UINT64_MAX, max_size, UINT64_MAX);
+    return version == run.last_version() ? runs_.committed_version() : version;
+  }
   if (!pressure_.IsSpaceNeeded()) return runs_.committed_version();
   const uint64_t size_bound =
       std::min(volume_.host().cluster.min_log_capacity(), volume_.config().max_offloaded_size);
@@ -382,6 +415,9 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer, uint64_t* copy_o
   if (!has_copy) {
     pass.deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome()));
   }
+  if (volume_.directive().has_sustained_writes && writer.GetHome().is_readable) {
+    writer.EnablePipelining();
+  }
   if (const Result<> written = co_await WritePass(run, writer, pass); !written) co_return written;
   Home& home = writer.GetHome();
   if (has_copy) home.write_stamp = Version::Make(volume_.epoch(), home.write_sequence);
@@ -467,27 +503,43 @@ void Reclaimer::MeasureBatch(const Run& run, const Home& home, double cost) {
   pressure_.reclaim_meter().AddCost(cost / static_cast<double>(count), volume_.clock().GetTime());
 }
 
+void Reclaimer::AdvancePass(const Run& run, const Home& home, std::span<const Redirect> entries,
+                            Pass& pass) {
+  uint64_t data_size = 0;
+  for (const Redirect& entry : entries) data_size += entry.data_size();
+  pass.written_entry_count += entries.size();
+  if (!entries.empty()) {
+    pass.remaining_range = MakeRange(entries.back().end(), pass.remaining_range.end());
+  }
+  volume_.host().reclaim_rate.ChargeBytes(data_size);
+  MeasureBatch(run, home, pressure_.GetCost(entries.size(), data_size));
+}
+
 Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pass) {
-  ByteRange& remaining = pass.remaining_range;
-  const auto collect_batch = [&] {
-    if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
-    HomeBatch batch(SelectBatchLimits(writer.GetHome()));
-    const uint64_t previous_count = pass.written_entry_count;
-    run.VisitHeldEntries(writer.GetHome(), remaining, [&](const Redirect& entry) {
-      if (!pass.CoversEntry(entry)) return true;
-      ++pass.written_entry_count;
-      batch.AddEntry(entry);
-      remaining = MakeRange(entry.end(), remaining.end());
-      return !batch.IsFull();
+  const auto visit_entries = [&](auto visit) {
+    run.VisitHeldEntries(writer.GetHome(), pass.remaining_range, [&](const Redirect& entry) {
+      return !pass.CoversEntry(entry) || visit(entry);
     });
-    volume_.host().reclaim_rate.ChargeBytes(batch.data_size());
-    MeasureBatch(run, writer.GetHome(),
-                 pressure_.GetCost(pass.written_entry_count - previous_count, batch.data_size()));
-    return batch;
   };
-  HomeBatch batch = collect_batch();
-  for (; batch.IsFull(); batch = collect_batch()) {
-    if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+  HomeBatch batch;
+  while (true) {
+    if (IsUrgent(run, writer.GetHome())) writer.set_priority(IoPriority::kUrgentReclaim);
+    DirectBatch direct_batch(copies_, run, writer);
+    visit_entries([&](const Redirect& entry) { return direct_batch.TryAddEntry(entry); });
+    if (direct_batch.IsWorthSending()) {
+      const Result<std::span<const Redirect>> written = co_await direct_batch.Send();
+      if (!written) co_return ForwardError(written);
+      AdvancePass(run, writer.GetHome(), *written, pass);
+    } else {
+      batch = HomeBatch(SelectBatchLimits(writer.GetHome()));
+      visit_entries([&](const Redirect& entry) {
+        batch.AddEntry(entry);
+        return !batch.IsFull();
+      });
+      AdvancePass(run, writer.GetHome(), batch.entries(), pass);
+      if (!batch.IsFull()) break;
+      if (const Result<> sent = co_await writer.WriteBatch(std::move(batch)); !sent) co_return sent;
+    }
     if (volume_.model_clock().GetTime() >= pass.deadline &&
         (pass.is_sized_for_pacing ? pressure_.AreWritesDelayed() : pressure_.IsSpaceNeeded())) {
       pass.is_interrupted = true;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manager/reclaim/home_writer.h"
+#include "manager/reclaim/record_reloader.h"
 #include "manager/repair/range_releaser.h"
 #include "manager/state/state_committer.h"
 #include "manager/write/append_queue.h"
@@ -90,6 +91,8 @@ class Reclaimer {
   bool CanReduceBacklog() const;
   // Returns the run whose due home on `disk` lacks the oldest data, or the run count.
   size_t FindOldestDueRun(const DiskStatus* disk) const;
+  // The first returns the version that the need for space suggests, the second also heeds reloads.
+  Version SelectOldestPart(const Run& run, const Home& home) const;
   Version SelectPassVersion(const Run& run, const Home& home) const;
   // Runs each step that is due, also after a failure of another one, so that none can starve.
   Task<> UpdateHome(Run& run, HomeId home_id);
@@ -104,6 +107,8 @@ class Reclaimer {
   // Returns the ranges that the home gains with the watermark of its pass.
   Task<Result<RangeSet>> CopyRanges(Run& run, HomeWriter& writer, const RangeSet& pinned_ranges,
                                     uint64_t* copy_offset);
+  // Counts `entries` as written. They are the first ones that `pass` still covers.
+  void AdvancePass(const Run& run, const Home& home, std::span<const Redirect> entries, Pass& pass);
   Task<Result<>> WritePass(const Run& run, HomeWriter& writer, Pass& pass);
 
   const VolumeCopies& copies_;
@@ -114,6 +119,7 @@ class Reclaimer {
   StateCommitter& committer_;
   const AppendQueue& append_queue_;
   RangeReleaser releaser_{volume_, runs_, pressure_, committer_};
+  RecordReloader reloader_{copies_, write_buffer_};
   Duration lazy_age_;  // manager.lazy_reclaim_age_seconds, or less until the first lazy pass.
   // The kLazy homes are due if they lack a version up to this one.
   Version lazy_version_;

@@ -40,6 +40,7 @@ struct DiskStatus {
   uint32_t copy_count = 0;  // Of this node's managers, that have no other source.
   uint32_t outstanding_read_count = 0;
   TimePoint last_client_read_time;
+  TimePoint reloaded_until;     // Appends avoid its log, which a RecordReloader is reading.
   TimePoint slow_until;         // A read was overdue.
   TimePoint unreachable_until;  // A request failed.
 

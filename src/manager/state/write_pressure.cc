@@ -12,6 +12,8 @@ constexpr uint64_t kMaxExemptCount = 256;
 constexpr uint64_t kMaxExemptSize = kMiB;
 // Of the data that the cluster's logs hold in pairs.
 constexpr double kLogShare = 0.4;
+// The share fraction of a bulk writer is 1 at this mean fill of its logs. Fuller ones relocate.
+constexpr double kMaxBulkLogFill = 0.7;
 // Pacing starts at this share fraction, and reaches level 1 at kThrottleThreshold.
 constexpr double kPacingThreshold = 0.65;
 constexpr double kPacingRange = kThrottleThreshold - kPacingThreshold;
@@ -77,14 +79,17 @@ double WritePressure::GetAdmissionFraction() const {
 }
 
 double WritePressure::GetShareSize() const {
-  const double size =
-      kLogShare * static_cast<double>(volume_.host().cluster.total_log_capacity()) / 2;
+  double size = kLogShare * static_cast<double>(volume_.host().cluster.total_log_capacity()) / 2;
+  const VolumeDirective& directive = volume_.directive();
+  if (directive.is_bulk_writer && directive.log_pairs.size() < kMinWidePairCount) {
+    size = std::min<double>(size, volume_.host().memory.GetBulkBufferSize());
+  }
   return std::clamp<double>(size, 1, volume_.config().max_offloaded_size);
 }
 
 double WritePressure::GetShareFraction() const {
-  return std::max(GetBacklogFraction(),
-                  static_cast<double>(runs_.backlog().data_size) / GetShareSize());
+  return std::max({GetBacklogFraction(), bulk_log_fill_ / kMaxBulkLogFill,
+                   static_cast<double>(runs_.backlog().data_size) / GetShareSize()});
 }
 
 double WritePressure::GetCost(uint64_t entry_count, uint64_t data_size) const {
@@ -111,7 +116,22 @@ double WritePressure::GetPacingLevel() const {
   return std::max(0.0, growth / kPacingRange);
 }
 
+// A log frees only its oldest records, so it can hold twice the backlog while runs are reclaimed in
+// parallel.
+void WritePressure::MeasureBulkLogs() {
+  bulk_log_fill_ = 0;
+  const VolumeDirective& directive = volume_.directive();
+  if (!directive.is_bulk_writer || runs_.backlog().data_size < kMiB) return;
+  ClusterView& cluster = volume_.host().cluster;
+  for (const auto& [first, second] : directive.log_pairs) {
+    bulk_log_fill_ += std::max(cluster.GetDisk(first).log_fill_fraction,
+                               cluster.GetDisk(second).log_fill_fraction) /
+                      static_cast<double>(directive.log_pairs.size());
+  }
+}
+
 void WritePressure::UpdatePacing(bool can_reclaim) {
+  MeasureBulkLogs();
   const double fraction = GetShareFraction();
   if (can_reclaim) {
     min_share_fraction_ = std::min(min_share_fraction_.value_or(fraction), fraction);

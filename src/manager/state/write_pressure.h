@@ -65,6 +65,7 @@ class WritePressure {
  private:
   // The logged data at which the share fraction is 1.
   double GetShareSize() const;
+  void MeasureBulkLogs();
 
   VolumeContext& volume_;
   const RunTable& runs_;
@@ -72,6 +73,7 @@ class WritePressure {
   bool is_short_of_log_space_ = false;
   // The lowest share fraction since reclaim became possible.
   std::optional<double> min_share_fraction_;
+  double bulk_log_fill_ = 0;  // The mean of a bulk writer's pairs.
   ReclaimMeter reclaim_meter_;
 };
 

@@ -16,7 +16,7 @@ constexpr size_t kMaxBatchRecordCount = 256;
 constexpr uint64_t kMaxSaturationSize = 512 * kKiB;
 // The mean queue size covers this many saturation sizes of records, so that it ignores a burst.
 constexpr double kAveragingFactor = 32;
-constexpr size_t kMaxStripeWidth = 8;
+constexpr size_t kMaxStripeWidth = 16;
 // Hedges of merely delayed appends have this rate. On saturated logs every append is delayed, and
 // its copies would double their load.
 constexpr double kHedgeBytesPerSecond = 2 * kMiB;
@@ -25,10 +25,17 @@ constexpr Duration kMaxHedgeInterval = 1s;
 // Lower is better.
 using StreamRank = std::tuple<bool, StreamHealth, bool, bool, bool>;
 
+// A log that takes appends all the time has almost none left for reads.
+bool IsBeingReloaded(const StreamAppender& appender, TimePoint now) {
+  const auto& disks = appender.stream().disks;
+  return now < disks[0]->reloaded_until || now < disks[1]->reloaded_until;
+}
+
 StreamRank RankStream(const StreamAppender& appender, TimePoint now) {
   const double fill = appender.fill_fraction();
   return {fill >= kFullThreshold, appender.GetHealth(now), fill >= kThrottleThreshold,
-          appender.WasRecentlySlow(now), fill >= kRelocationLimit};
+          appender.WasRecentlySlow(now) || IsBeingReloaded(appender, now),
+          fill >= kRelocationLimit};
 }
 
 // A local member saves the messages of one copy and of one confirmation. Rotating disks are busy at
@@ -280,15 +287,23 @@ void AppendQueue::DeactivateStreams(const StreamAppender& best, TimePoint now) {
 
 StreamAppender& AppendQueue::SelectStripeMember(StreamAppender& best, TimePoint now) {
   stripe_width_ = 1;
+  // Reclaim reads the logs of a bulk writer too, so even paced appends need them all.
   const size_t max_width =
-      std::min(kMaxStripeWidth, 1 + static_cast<size_t>(mean_queued_size_ / GetSaturationSize()));
+      volume_.directive().is_bulk_writer
+          ? kMaxStripeWidth
+          : std::min(kMaxStripeWidth,
+                     1 + static_cast<size_t>(mean_queued_size_ / GetSaturationSize()));
   if (max_width == 1 || best.fill_fraction() >= kThrottleThreshold) return best;
   Appenders stripe = ListStripeMembers(best, max_width, /*may_share_disks=*/false, now);
   if (stripe.size() < 2) stripe = ListStripeMembers(best, max_width, /*may_share_disks=*/true, now);
   if (stripe.size() < 2) return best;
   stripe_width_ = stripe.size();
   volume_.RecordProbe("manager.append_striped");
-  return *std::ranges::min(stripe, {}, &StreamAppender::uncommitted_count);
+  // A bulk writer keeps its pairs, so it must fill them evenly.
+  return *std::ranges::min(stripe, {}, [&](const StreamAppender* member) {
+    return std::pair(member->uncommitted_count(),
+                     volume_.directive().is_bulk_writer ? member->fill_fraction() : 0);
+  });
 }
 
 // An overloaded stream stays in the stripe while it commits, or the others would be overloaded too.
@@ -304,7 +319,7 @@ AppendQueue::Appenders AppendQueue::ListStripeMembers(const StreamAppender& best
       return std::ranges::find_first_of(disks, member->stream().disks) != disks.end();
     };
     if (appender->NeedsHedge(now) || appender->fill_fraction() >= max_fill ||
-        !std::ranges::all_of(disks, &DiskStatus::IsSpinning) ||
+        IsBeingReloaded(*appender, now) || !std::ranges::all_of(disks, &DiskStatus::IsSpinning) ||
         (!may_share_disks && std::ranges::any_of(stripe, shares_disk))) {
       continue;
     }

@@ -9,7 +9,7 @@ namespace {
 
 bool IsDrained(const ClusterModel& model, const NodeModel& node) {
   return node.can_power_off && !node.is_shutdown_blocked && !model.IsCore(node) &&
-         !node.has_streams && node.manager_count == 0;
+         !model.decisions.bulk.is_host[node.id] && !node.has_streams && node.manager_count == 0;
 }
 
 Duration GetMaxBurstTime(const ClusterModel& model) {

@@ -212,7 +212,8 @@ void SelectLogHosts(const ClusterModel& model, CoreSelection& result) {
 void AddLogHostsForSustainedWrites(const ClusterModel& model, CoreSelection& result) {
   double byte_rate = 0;
   for (const VolumeModel* volume : model.updated_volumes) {
-    if (model.GetState(*volume).has_sustained_writes) {
+    if (model.GetState(*volume).has_sustained_writes &&
+        model.decisions.bulk.FindLoggedWriter(volume->id) == nullptr) {
       byte_rate += volume->written_byte_rate.per_second();
     }
   }

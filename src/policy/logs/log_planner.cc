@@ -504,6 +504,9 @@ void LogPlanner::UpdateLoads(const ClusterModel& model, const ManagerLookup& get
                              bool updates_all) {
   const auto update_load = [&](const VolumeModel& volume) {
     loads_[volume.id] = {GetVolumeLoad(model, volume), GetSpaceLoad(volume), get_manager(volume)};
+    if (model.decisions.bulk.FindLoggedWriter(volume.id) != nullptr) {
+      loads_[volume.id] = {kParameters.logs.min_volume_load, 0, get_manager(volume)};
+    }
   };
   const double log_size = EstimateUsableLogSize(model);
   if (std::exchange(usable_log_size_, log_size) != log_size || updates_all || model.is_full_plan ||

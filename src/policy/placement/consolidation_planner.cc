@@ -155,6 +155,7 @@ class ConsolidationPlanner::TransferStarter {
       const auto other_homes = std::span(run.disks).subspan(1);
       if (reserved_sizes_[queued.target] + run.range.length > space_.GetFreeSize(queued.target) ||
           !HasBandwidth(queued) || IsMoving(volume, index) ||
+          std::as_const(model_).decisions.sleep.volumes[volume.record.id].has_sustained_writes ||
           !AddToMigrationBatch(model_, other_homes)) {
         return false;
       }

@@ -1,9 +1,9 @@
 #include "policy/placement/import_planner.h"
 
 #include <algorithm>
-#include <map>
 #include <tuple>
 
+#include "policy/logs/bulk_planner.h"
 #include "policy/placement/disk_load.h"
 
 namespace spindown {
@@ -13,23 +13,15 @@ namespace {
 struct Import {
   const VolumeModel* volume = nullptr;
   uint32_t current_index = 0;  // The run that is being written.
-  uint32_t end_index = 0;
 };
 
 std::vector<Import> ListImports(const ClusterModel& model) {
   std::vector<Import> imports;
   for (const auto& [id, volume] : model.volumes) {
     if (!model.GetState(volume).has_sustained_writes) continue;
-    const VolumeObservation& observed = *volume.observation;
-    const std::vector<RunPlacement>& runs = observed.record.runs;
-    const auto current = std::ranges::find_if(runs, [&](const RunPlacement& run) {
-      return !run.is_internal() && run.range.end() > observed.report.allocated_size;
-    });
-    if (current == runs.end() || observed.record.is_preallocated) continue;
-    const auto index = static_cast<uint32_t>(current - runs.begin());
-    imports.push_back({&volume, index,
-                       static_cast<uint32_t>(std::min(
-                           runs.size(), index + kParameters.placement.import_stripe_width))});
+    if (const auto index = FindImportedRun(*volume.observation)) {
+      imports.push_back({&volume, *index});
+    }
   }
   return imports;
 }
@@ -43,55 +35,80 @@ bool IsUnwritten(const VolumeObservation& volume, const RunPlacement& run) {
 class ImportPlanner {
  public:
   ImportPlanner(const ClusterModel& model, const SpaceMap& space, std::vector<HomeMove>& moves)
-      : model_(model), space_(space), moves_(moves) {}
+      : model_(model), bulk_(model.decisions.bulk), space_(space), moves_(moves) {}
 
   void PlanMoves(std::span<const Import> imports) {
+    const size_t width =
+        bulk_.pairs.empty() ? kParameters.placement.import_stripe_width : bulk_.home_stripe_width;
     // The nearest runs of all imports claim their disks first.
-    for (uint32_t distance = 0; distance < kParameters.placement.import_stripe_width; ++distance) {
-      for (const Import& import : imports) {
-        const uint32_t index = import.current_index + distance;
-        if (index < import.end_index) ClaimDisk(*import.volume, index, /*may_move=*/distance > 0);
+    for (uint32_t distance = 0; distance < width; ++distance) {
+      for (const auto& [volume, current_index] : imports) {
+        const uint32_t index = current_index + distance;
+        if (index >= volume->observation->record.runs.size()) continue;
+        ClaimDisks(*volume, index, /*may_move=*/distance > 0);
       }
     }
   }
 
  private:
-  void ClaimDisk(const VolumeModel& volume, uint32_t index, bool may_move) {
+  using Conflicts = std::tuple<bool, bool, size_t, bool>;  // Lower is better.
+
+  void ClaimDisks(const VolumeModel& volume, uint32_t index, bool may_move) {
     const VolumeObservation& observed = *volume.observation;
     const RunPlacement& run = observed.record.runs[index];
-    DiskId disk = run.disks.front();
-    if (may_move && is_claimed_[disk] && IsUnwritten(observed, run) && !IsMoving(observed, index)) {
-      if (const std::optional<DiskId> target = FindTarget(volume, run)) {
-        moves_.push_back({volume.id, index, disk, target, "an import is about to write it"});
-        disk = *target;
+    may_move = may_move && IsUnwritten(observed, run) && !IsMoving(observed, index);
+    std::vector<DiskId> disks = run.disks;
+    for (size_t gear = 0; gear < disks.size(); ++gear) {
+      const std::optional<DiskId> target = may_move && GetConflicts(disks[gear]) != Conflicts()
+                                               ? FindTarget(volume, run, disks, gear)
+                                               : std::nullopt;
+      if (target) {
+        moves_.push_back({volume.id, index, disks[gear], target, "an import is about to write it"});
+        disks[gear] = *target;
       }
-    }
-    is_claimed_[disk] = true;
-    if (!IsWriter(volume, disk.node)) {
-      node_writers_[disk.node].push_back(volume.id);
+      if (disk_claim_counts_[disks[gear]]++ == 0) ++claim_counts_[disks[gear].node];
     }
   }
 
-  bool IsWriter(const VolumeModel& volume, NodeId node) const {
-    return std::ranges::count(node_writers_[node], volume.id) > 0;
+  // An import rather shares a disk with its own runs than with the requests of other volumes. More
+  // disks than one import needs would exceed the link of their server.
+  Conflicts GetConflicts(DiskId disk) const {
+    return {HasOtherClients(model_, model_.GetDisk(disk)), bulk_.has_log[disk],
+            disk_claim_counts_[disk],
+            claim_counts_[disk.node] >= kParameters.placement.import_stripe_width};
   }
 
-  // Prefers a server whose link no other import uses, and then the disks and the server that the
-  // volume already has. Reclaim delays reads, so the next choice is the disk with the fewest.
-  std::optional<DiskId> FindTarget(const VolumeModel& volume, const RunPlacement& run) const {
-    const DiskId source = run.disks.front();
+  // A further server with first homes stays powered, and one that has both kinds cannot be off.
+  // Only concurrent imports, which the other servers cannot take, justify that.
+  bool CanTakeHome(const NodeModel& node, DiskId source, size_t gear) const {
+    if (node.id == source.node) return CanMoveHomes(node);
+    if (gear == 0) {
+      return CanMoveHomes(node) && (model_.HasLastHomes(node) || bulk_.is_host[node.id]);
+    }
+    return !bulk_.pairs.empty() && !model_.HasLastHomes(node) &&
+           (CanMoveHomes(node) || (node.is_usable && !node.is_evacuating && !node.is_rack_down &&
+                                   node.GetBootCredit() >= 1));
+  }
+
+  // Prefers the server and the disks that the volume already has.
+  std::optional<DiskId> FindTarget(const VolumeModel& volume, const RunPlacement& run,
+                                   std::vector<DiskId> other_homes, size_t gear) const {
+    const DiskId source = other_homes[gear];
+    other_homes.erase(other_homes.begin() + static_cast<ptrdiff_t>(gear));
     std::optional<DiskId> best;
-    std::tuple<size_t, bool, bool, double> best_rank;
+    std::tuple<Conflicts, bool, bool, bool, bool, size_t, double> best_rank;
     for (const NodeModel& node : model_.nodes) {
-      if (node.id != source.node && !model_.HasLastHomes(node)) continue;
+      if (!CanTakeHome(node, source, gear) || node.is_in_maintenance) continue;
+      const bool changes_role = gear == 0 ? !model_.HasLastHomes(node) : bulk_.is_host[node.id];
       for (const DiskModel& disk : node.disks) {
-        if (is_claimed_[disk.id] || disk.is_avoided || !CanMoveHomes(node) ||
+        if (GetConflicts(disk.id) >= GetConflicts(source) || disk.is_avoided ||
             space_.GetFreeSize(disk.id) < run.range.length + space_.max_run_size() ||
-            !KeepsSeparation(model_, std::span(run.disks).subspan(1), source, disk.id)) {
+            !KeepsSeparation(model_, other_homes, source, disk.id)) {
           continue;
         }
-        const std::tuple rank(node_writers_[node.id].size() - (IsWriter(volume, node.id) ? 1 : 0),
+        const std::tuple rank(GetConflicts(disk.id), changes_role, !node.is_running(),
                               !volume.layout.footprints.contains(disk.id), node.id != source.node,
+                              claim_counts_[node.id],
                               model_.decisions.sleep.disks[disk.id].read_rate);
         if (best && rank >= best_rank) continue;
         best = disk.id;
@@ -102,10 +119,11 @@ class ImportPlanner {
   }
 
   const ClusterModel& model_;
+  const BulkPlan& bulk_;
   const SpaceMap& space_;
   std::vector<HomeMove>& moves_;
-  DiskTable<bool> is_claimed_;
-  NodeTable<std::vector<VolumeId>> node_writers_;
+  DiskTable<size_t> disk_claim_counts_;
+  NodeTable<size_t> claim_counts_;  // Of its disks.
 };
 
 }  // namespace

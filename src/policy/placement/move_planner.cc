@@ -10,6 +10,7 @@
 #include "policy/placement/rack_separation.h"
 #include "policy/placement/replacement_planner.h"
 #include "policy/placement/space_balancer.h"
+#include "policy/placement/write_balancer.h"
 
 namespace spindown {
 
@@ -83,6 +84,7 @@ std::vector<HomeMove> MovePlanner::SelectMoves(const ClusterObservation& cluster
   if (!moves.empty()) return moves;
   if (model_.config.policy.spreads_volumes) {
     PlanImportMoves(model_, space_, moves);
+    if (moves.empty()) PlanWriteSpreadingMoves(model_, space_, moves);
     if (!moves.empty()) return moves;
     BalanceLoad(moves);
   }

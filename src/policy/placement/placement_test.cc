@@ -198,14 +198,15 @@ TEST_F(PlacementTest, BusyVolumeIsNotSpreadWhileACapKeepsServersOff) {
 }
 
 TEST_F(PlacementTest, UnwrittenRunsAheadOfImportsAreStripedOverSeparateDisks) {
-  StartCluster(4, 24);
+  StartCluster(8, 24);
   const std::vector<VolumeId> imports = {CreateVolume(400 * kGiB), CreateVolume(400 * kGiB)};
   const VolumeId idle = CreateVolume(400 * kGiB);
   const DiskId current_disk = GetHome(imports[0], 0);
   for (int step = 0; step < 60; ++step) {
     for (const VolumeId id : imports) {
       VolumeReport& report = cluster_.volumes.at(id).report;
-      report.allocated_size = report.counters.written_bytes += 500 * kMiB;
+      report.allocated_size += 500 * kMiB;
+      report.counters.written_bytes += 2500 * kMiB;  // The width follows the rate.
     }
     RunFor(kStep);
   }

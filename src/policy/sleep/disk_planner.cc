@@ -232,6 +232,10 @@ DiskTable<DiskUse> DiskPlanner::PlanDiskUses(const ClusterModel& model) {
   DiskTable<DiskUse> uses;
   MarkHomeDisks(model, uses);
   MarkLogDisks(model, uses);
+  for (const DiskId id : model.decisions.bulk.pairs | std::views::join) {
+    uses[id].takes_sustained_writes = true;
+    uses[id].AddCause(EnergyCause::kLogs);
+  }
   // A home that wakes catches up at once.
   for (const NodeModel& node : model.nodes) {
     for (const DiskModel& disk : node.disks) {
@@ -251,9 +255,13 @@ DiskPlan BuildDiskPlan(const ClusterModel& model, const DiskModel& disk) {
                                                      : kParameters.disks.released_idle_timeout},
                    .is_read_preferred = use.is_read_preferred,
                    .should_drain_log = !model.decisions.logs.disks[disk.id].is_member &&
+                                       !(model.decisions.bulk.is_host[node.id] &&
+                                         !disk.is_retired && !disk.is_avoided) &&
                                        !(model.IsPlannedOn(node) && model.CanHostLog(disk)),
                    .is_drain_urgent = model.decisions.swaps.are_logs_filling &&
                                       model.IsSwappable(node) && node.has_streams};
+  plan.takes_bulk_writes =
+      model.decisions.bulk.has_log[disk.id] || model.decisions.bulk.has_active_home[disk.id];
   plan.directive.should_power_off_slot = ShouldPowerOffSlot(model, disk);
   // A manager that reaches no planned pair must be able to choose another.
   if (model.has_broken_links && model.IsPlannedOn(node) && !model.IsSwappable(node)) {
