@@ -75,6 +75,14 @@ TEST_F(OutlierDetectorTest, IntermittentDelayIsDetectedOnceItHasOutweighedAHando
   EXPECT_THAT(ListSlowNodes(), ElementsAre(4));
 }
 
+TEST_F(OutlierDetectorTest, LastingDelayOfAThirdOfTheSamplesIsDetected) {
+  for (Duration elapsed{}; elapsed < 390s; elapsed += 1500ms) {
+    DelayNode(4, 500ms);
+    world.RunFor(1s);
+  }
+  EXPECT_THAT(ListSlowNodes(), ElementsAre(4));
+}
+
 TEST_F(OutlierDetectorTest, RecurringBurstsOfIntermittentDelayAreIgnored) {
   for (int count = 0; count < 20; ++count) {
     DelayIntermittently(4, 40s);
