@@ -20,7 +20,8 @@ PartnerChoice SelectPartner(std::span<const PartnerCandidate> candidates,
                             const PartnerRequest& request) {
   if (candidates.empty()) return {.prefers_new_partner = true};
   const auto is_saturated = [&](const PartnerCandidate& candidate) {
-    return candidate.mirrored_size >= request.max_mirrored_size &&
+    return (candidate.mirrored_size >= request.max_mirrored_size ||
+            candidate.disk_size > request.max_disk_size) &&
            (candidate.volume_size == 0 || request.may_split_volume);
   };
   const size_t used_count = std::ranges::count_if(candidates, [&](const auto& candidate) {

@@ -1,3 +1,5 @@
+#include <absl/functional/function_ref.h>
+
 #include <cmath>
 
 #include "base/random.h"
@@ -37,8 +39,9 @@ class PartnerTest : public PolicyFixture {
   }
 
   void VisitRuns(absl::FunctionRef<void(const RunPlacement&)> visit) const {
-    for (const auto& [id, volume] : cluster_.volumes)
+    for (const auto& [id, volume] : cluster_.volumes) {
       std::ranges::for_each(volume.record.runs, visit);
+    }
   }
 
   // Returns the bytes that the repair of `lost_disks` copies to each disk.
@@ -78,6 +81,16 @@ TEST_F(PartnerTest, NoPartnerHasMuchMoreThanAQuarterOfAServer) {
   }
 }
 
+TEST_F(PartnerTest, NoPartnerHasMuchMoreThanItsShareOfADisk) {
+  StartRacks(4, 30);
+  FillCluster(0.78, 600 * kGiB);
+  std::map<std::pair<DiskId, NodeId>, uint64_t> sizes;
+  VisitRuns([&](const RunPlacement& run) {
+    sizes[{run.disks[0], run.disks[1].node}] += run.range.length;
+  });
+  for (const auto& [key, size] : sizes) EXPECT_LE(size, kHomeCapacity / 2) << key.second;
+}
+
 TEST_F(PartnerTest, FurtherPartnersMixNoGears) {
   for (const uint32_t rack_size : {6, 8, 16}) {
     cluster_ = {};
@@ -91,9 +104,10 @@ TEST_F(PartnerTest, FurtherPartnersMixNoGears) {
   }
 }
 
-TEST_F(PartnerTest, SecondHomesOfAVolumeHaveOneStripeOnAtMostTwoServers) {
+TEST_F(PartnerTest, SecondHomesOfAVolumeHaveOneStripeOverTheirPartners) {
   StartRacks(4, 8);
-  for (const auto& [size, expected_count] : {std::pair(800 * kGiB, 2), {100 * kGiB, 1}}) {
+  for (const auto& [size, expected_count] :
+       {std::pair(800 * kGiB, 4), {300 * kGiB, 2}, {100 * kGiB, 1}}) {
     const std::set<DiskId> disks = ListDisks(CreateVolume(size), 1);
     std::set<NodeId> nodes;
     for (const DiskId disk : disks) nodes.insert(disk.node);
@@ -129,6 +143,18 @@ TEST_F(PartnerTest, RepairOfADiskHasTwoTargets) {
     ExpectBoundedSizes(PlanRepair({disk}), kHomeCapacity / 8, kHomeCapacity / 16 * 9);
     GetDisk(disk).state = DiskState::kIdle;
   }
+}
+
+TEST_F(PartnerTest, RepairAvoidsDisksWithManyReads) {
+  StartRacks(4, 8);
+  const VolumeId lost = CreateVolume(770 * kGiB);
+  const VolumeId busy = CreateVolume(100 * kGiB);
+  read_rates_[busy] = 20;
+  RunFor(10min);
+  GetDisk(GetHome(lost, 0)).state = DiskState::kFailed;
+  const std::map<DiskId, uint64_t> sizes = PlanRepair({GetHome(lost, 0)});
+  ASSERT_FALSE(sizes.empty());
+  EXPECT_FALSE(sizes.contains(GetHome(busy, 0)));
 }
 
 using RepairReserveTest = PartnerTest;

@@ -16,10 +16,13 @@ namespace {
 constexpr uint64_t kRunsPerDisk = 32;
 // A manager copies one run at a time to each disk, and this many disks fill a server's link.
 constexpr size_t kRepairStripeWidth = 8;
-// A volume of more than this share of a disk alternates between two partners. Then the loss of one
-// leaves at most half of a disk to be read, and the loss of a disk is repaired over two links.
-constexpr double kMaxDiskShareOfPartner = 0.5;
-constexpr size_t kMaxVolumePartnerCount = 2;
+// Of the read rate that a disk sustains. Each read interrupts a copy for two seeks.
+constexpr double kMaxRepairTargetLoad = 0.5;
+// The partners that share the first homes of a disk. After the loss of one, its share is read from
+// that one disk. Each further one is another boot for a busy volume; see journal/partners.md.
+constexpr size_t kPartnersPerDisk = 4;
+// A share may be exceeded by this factor before a disk needs a further partner.
+constexpr double kMaxDiskShareFactor = 1.1;
 // Further partners start on empty servers only while this many of those remain for each partner.
 // The last first homes then fill the partners that are already started.
 constexpr size_t kMinEmptyNodesPerPartner = 2;
@@ -41,6 +44,18 @@ uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& 
     size = std::max(size, capacity / (GetMaxHomeCount(capacity) - GetReservedHomeCount(capacity)));
   }
   return AlignUp(size, model.config.disk.extent_size);
+}
+
+// `sign` is 1 or -1.
+template <typename Map>
+void AddToEntry(Map& sizes, const typename Map::key_type& key, uint64_t size, int sign) {
+  if ((sizes[key] += sign * size) == 0) sizes.erase(key);
+}
+
+template <typename Map>
+uint64_t GetEntryOrZero(const Map& sizes, const typename Map::key_type& key) {
+  const auto found = sizes.find(key);
+  return found == sizes.end() ? 0 : found->second;
 }
 
 }  // namespace
@@ -100,8 +115,13 @@ void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout)
     const auto size = static_cast<uint64_t>(
         std::llround(group.share * static_cast<double>(record.GetPlacedSize())));
     for (const DiskId disk : group.copy_targets) {
-      if (!absl::c_linear_search(group.readable_disks, disk))
-        usage.disks[disk].incoming_size += size;
+      if (absl::c_linear_search(group.readable_disks, disk)) continue;
+      usage.disks[disk].incoming_size += size;
+      if (group.readable_disks.empty()) continue;
+      usage.disk_mirrored_sizes[{group.readable_disks.front(), disk.node}] += size;
+    }
+    for (size_t gear = 1; gear < group.readable_disks.size(); ++gear) {
+      usage.disk_mirrored_sizes[{group.readable_disks[0], group.readable_disks[gear].node}] += size;
     }
     for (const DiskId disk : group.readable_disks) {
       for (const DiskId other : group.readable_disks) {
@@ -257,6 +277,11 @@ void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
   if (is_new) ++nodes_[disk.node].disks[disk.index].volume_count;
   CountDiskUsage(disk, added, 1);
   if (request.is_internal) return;
+  if (!request.is_first_gear && !request.other_homes.empty()) {
+    const std::pair key(request.other_homes.front(), disk.node);
+    volume.disk_mirrored_sizes[key] += size;
+    nodes_[key.first.node].disk_mirrored_sizes[key] += size;
+  }
   for (const DiskId other : request.other_homes) {
     for (const auto& nodes : {std::pair(other.node, disk.node), std::pair(disk.node, other.node)}) {
       volume.mirrored_sizes[nodes] += size;
@@ -282,10 +307,10 @@ void SpaceMap::CountVolume(const VolumeUsage& usage, int sign) {
     CountDiskUsage(disk, disk_usage, sign);
   }
   for (const auto& [nodes, size] : usage.mirrored_sizes) {
-    auto& sizes = nodes_[nodes.first].mirrored_sizes;
-    uint64_t& total_size = sizes[nodes.second];
-    total_size += sign * size;
-    if (total_size == 0) sizes.erase(nodes.second);
+    AddToEntry(nodes_[nodes.first].mirrored_sizes, nodes.second, size, sign);
+  }
+  for (const auto& [key, size] : usage.disk_mirrored_sizes) {
+    AddToEntry(nodes_[key.first.node].disk_mirrored_sizes, key, size, sign);
   }
 }
 
@@ -442,25 +467,31 @@ std::pair<double, uint64_t> SpaceMap::GetRackRank(const NodeSpace& node,
           UINT64_MAX - rack.empty_node_size};
 }
 
-size_t SpaceMap::GetVolumePartnerCount(const HomeRequest& request) const {
-  const bool is_large = static_cast<double>(request.volume_size) >
-                        kMaxDiskShareOfPartner * model_.disk_costs.mean_capacity;
-  return is_large && !request.is_first_gear && !request.is_internal
-             ? std::min<size_t>(partner_count_, kMaxVolumePartnerCount)
-             : 1;
+uint64_t SpaceMap::GetDiskShareSize() const {
+  return static_cast<uint64_t>(model_.disk_costs.mean_capacity) /
+         std::min(partner_count_, kPartnersPerDisk);
 }
 
-// True if the disk has its part of what its node may receive.
-bool SpaceMap::IsSaturated(const DiskSpace& disk, const Query& query) {
-  return disk.usage.incoming_size >= query.max_incoming_size / kRepairStripeWidth;
+size_t SpaceMap::GetVolumePartnerCount(const HomeRequest& request) const {
+  if (request.is_first_gear || request.is_internal || GetDiskShareSize() == 0) return 1;
+  return std::clamp<size_t>(DivideRoundingUp(request.volume_size, GetDiskShareSize()), 1,
+                            std::min(partner_count_, kPartnersPerDisk));
+}
+
+// True if the disk has its part of what its node may receive, or client reads would slow a repair.
+bool SpaceMap::IsSaturated(DiskId disk, const Query& query) const {
+  return query.is_repair && (nodes_[disk.node].disks[disk.index].usage.incoming_size >=
+                                 query.max_incoming_size / kRepairStripeWidth ||
+                             model_.decisions.sleep.disks[disk].read_rate >
+                                 kMaxRepairTargetLoad * model_.disk_costs.min_read_rate);
 }
 
 // True if a further copy to a disk with at least that `fit` would prolong the repair.
 bool SpaceMap::IsSaturated(NodeId node, const Query& query, Fit fit) const {
-  if (nodes_[node].usage.incoming_size == 0 || query.max_incoming_size == UINT64_MAX) return false;
+  if (query.max_incoming_size == UINT64_MAX) return false;
   if (nodes_[node].usage.incoming_size >= query.max_incoming_size) return true;
-  for (uint32_t index = 0; const DiskSpace& disk : nodes_[node].disks) {
-    if (GetFit({node, index++}, query) <= fit && !IsSaturated(disk, query)) return false;
+  for (DiskId disk{node, 0}; disk.index < nodes_[node].disks.size(); ++disk.index) {
+    if (GetFit(disk, query) <= fit && !IsSaturated(disk, query)) return false;
   }
   return true;
 }
@@ -483,21 +514,27 @@ PartnerChoice SpaceMap::FindPartner(const Query& query) const {
         IsSaturated(node, query, worst_fit)) {
       continue;
     }
-    const auto found = query.usage.mirrored_sizes.find({source, node});
     candidates.push_back(
-        {node, size, found == query.usage.mirrored_sizes.end() ? 0 : found->second});
+        {node, size, GetEntryOrZero(query.usage.mirrored_sizes, {source, node}),
+         GetEntryOrZero(nodes_[source].disk_mirrored_sizes, {query.other_homes.front(), node})});
   }
   if (partner_count_ == 1) {
     if (candidates.empty()) return {};
     return {std::ranges::max(candidates, {}, &PartnerCandidate::mirrored_size).node};
   }
+  // A volume with one partner keeps it, so all of it must fit in the share.
+  const uint64_t added_size = query.volume_partner_count > 1
+                                  ? query.min_size
+                                  : std::min(query.volume_size, GetDiskShareSize());
+  const auto share_size =
+      static_cast<uint64_t>(kMaxDiskShareFactor * static_cast<double>(GetDiskShareSize()));
   PartnerChoice choice = SelectPartner(
       candidates,
       {.missing_partner_count = partner_count_ - std::min(partner_count_, present_count),
        .volume_partner_count = query.volume_partner_count,
        .max_mirrored_size = nodes_[source].capacity / partner_count_,
-       .min_mirrored_size =
-           static_cast<uint64_t>(kMaxDiskShareOfPartner * model_.disk_costs.mean_capacity),
+       .max_disk_size = share_size - std::min(share_size, added_size),
+       .min_mirrored_size = GetDiskShareSize(),
        .may_split_volume = query.volume_partner_count > 1 || query.is_first_gear});
   // A snapshot store stays with its volume, and first homes stay together.
   if (query.is_internal || query.is_first_gear) choice.prefers_new_partner = false;
@@ -524,12 +561,12 @@ DiskId SpaceMap::SelectDisk(NodeId node, const Query& query, Fit fit) const {
     // Prefers emptier disks, so that the last volumes of a node still find space on all of them.
     return std::ranges::min(disks, {}, [&](DiskId id) {
       const bool widens_stripe = is_stripe_complete && !query.usage.disks.contains(id);
-      return std::tuple(GetFit(id, query), IsSaturated(get_space(id), query),
+      return std::tuple(GetFit(id, query), IsSaturated(id, query),
                         widens_stripe ? widening_size : query.GetVolumeSize(id),
                         UINT64_MAX - get_space(id).free_size);
     });
   }
-  const auto is_saturated = [&](DiskId id) { return IsSaturated(get_space(id), query); };
+  const auto is_saturated = [&](DiskId id) { return IsSaturated(id, query); };
   if (!std::ranges::all_of(disks, is_saturated)) std::erase_if(disks, is_saturated);
   const auto has_other_class = [&](DiskId id) {
     const DiskSpace& disk = get_space(id);

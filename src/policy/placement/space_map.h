@@ -37,7 +37,7 @@ struct HomeRequest {
 
 // The space of all disks. It fills servers one after another, each with one gear of either archives
 // or other volumes, so that the fewest servers hold a full copy. It mirrors a server to a few
-// partners, and a volume to at most two of them at a time. It takes the empty servers from each
+// partners, and a small volume to one of them. It takes the empty servers from each
 // rack in turn.
 //
 // Every total is the sum of the VolumeUsages, so it does not depend on the order of the updates.
@@ -60,6 +60,8 @@ class SpaceMap {
     boost::container::flat_map<DiskId, DiskUsage> disks;
     // The bytes of the first node that the second one mirrors.
     boost::container::flat_map<std::pair<NodeId, NodeId>, uint64_t> mirrored_sizes;
+    // The same for the first homes on a disk.
+    boost::container::flat_map<std::pair<DiskId, NodeId>, uint64_t> disk_mirrored_sizes;
   };
 
   // Has no nodes and no volumes.
@@ -143,6 +145,7 @@ class SpaceMap {
     std::vector<DiskSpace> disks;
     DiskUsage usage;
     boost::container::flat_map<NodeId, uint64_t> mirrored_sizes;
+    boost::container::flat_map<std::pair<DiskId, NodeId>, uint64_t> disk_mirrored_sizes;
   };
   // A request, with what follows from it for every disk.
   struct Query : HomeRequest {
@@ -175,8 +178,10 @@ class SpaceMap {
   Fit GetRankedFit(Fit fit) const;
   bool IsSmall(const HomeRequest& request) const;
   size_t GetStripeWidth(const HomeRequest& request) const;
+  // The first homes of a disk that one partner should mirror.
+  uint64_t GetDiskShareSize() const;
   size_t GetVolumePartnerCount(const HomeRequest& request) const;
-  static bool IsSaturated(const DiskSpace& disk, const Query& query);
+  bool IsSaturated(DiskId disk, const Query& query) const;
   bool IsSaturated(NodeId node, const Query& query, Fit fit) const;
   PartnerChoice FindPartner(const Query& query) const;
   std::optional<DiskId> FindNewPartnerDisk(const Query& query,
