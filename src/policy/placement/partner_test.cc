@@ -125,6 +125,7 @@ TEST_F(PartnerTest, RepairOfAnyServerHasFourTargetsWithEightDisksEach) {
   });
   for (const NodeId node : nodes) {
     std::vector<DiskId> lost_disks;
+    lost_disks.reserve(kDiskCount);
     for (uint32_t index = 0; index < kDiskCount; ++index) lost_disks.push_back({node, index});
     cluster_.nodes.at(node).power_state = NodePowerState::kFailed;
     const uint64_t run_size = AlignUp(kHomeCapacity / 32, kGiB);

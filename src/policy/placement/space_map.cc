@@ -49,13 +49,38 @@ uint64_t ComputeMaxRunSize(const ClusterModel& model, const ClusterObservation& 
 // `sign` is 1 or -1.
 template <typename Map>
 void AddToEntry(Map& sizes, const typename Map::key_type& key, uint64_t size, int sign) {
-  if ((sizes[key] += sign * size) == 0) sizes.erase(key);
+  uint64_t& total_size = sizes[key];
+  total_size += sign * size;
+  if (total_size == 0) sizes.erase(key);
 }
 
 template <typename Map>
 uint64_t GetEntryOrZero(const Map& sizes, const typename Map::key_type& key) {
   const auto found = sizes.find(key);
   return found == sizes.end() ? 0 : found->second;
+}
+
+// Also counts the incoming sizes.
+void AddMirroredSizes(const HomeGroup& group, uint64_t size, SpaceMap::VolumeUsage& usage) {
+  for (const DiskId disk : group.copy_targets) {
+    if (absl::c_linear_search(group.readable_disks, disk)) continue;
+    usage.disks[disk].incoming_size += size;
+    if (group.readable_disks.empty()) continue;
+    usage.disk_mirrored_sizes[{group.readable_disks.front(), disk.node}] += size;
+  }
+  for (size_t gear = 1; gear < group.readable_disks.size(); ++gear) {
+    usage.disk_mirrored_sizes[{group.readable_disks[0], group.readable_disks[gear].node}] += size;
+  }
+  for (const DiskId disk : group.readable_disks) {
+    for (const DiskId other : group.readable_disks) {
+      if (other.node != disk.node) usage.mirrored_sizes[{disk.node, other.node}] += size;
+    }
+    for (const DiskId other : group.copy_targets) {
+      if (other.node == disk.node) continue;
+      usage.mirrored_sizes[{disk.node, other.node}] += size;
+      usage.mirrored_sizes[{other.node, disk.node}] += size;
+    }
+  }
 }
 
 }  // namespace
@@ -114,25 +139,7 @@ void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout)
   for (const HomeGroup& group : layout.groups) {
     const auto size = static_cast<uint64_t>(
         std::llround(group.share * static_cast<double>(record.GetPlacedSize())));
-    for (const DiskId disk : group.copy_targets) {
-      if (absl::c_linear_search(group.readable_disks, disk)) continue;
-      usage.disks[disk].incoming_size += size;
-      if (group.readable_disks.empty()) continue;
-      usage.disk_mirrored_sizes[{group.readable_disks.front(), disk.node}] += size;
-    }
-    for (size_t gear = 1; gear < group.readable_disks.size(); ++gear) {
-      usage.disk_mirrored_sizes[{group.readable_disks[0], group.readable_disks[gear].node}] += size;
-    }
-    for (const DiskId disk : group.readable_disks) {
-      for (const DiskId other : group.readable_disks) {
-        if (other.node != disk.node) usage.mirrored_sizes[{disk.node, other.node}] += size;
-      }
-      for (const DiskId other : group.copy_targets) {
-        if (other.node == disk.node) continue;
-        usage.mirrored_sizes[{disk.node, other.node}] += size;
-        usage.mirrored_sizes[{other.node, disk.node}] += size;
-      }
-    }
+    AddMirroredSizes(group, size, usage);
   }
   SetVolumeUsage(record.id, std::move(usage));
 }
@@ -230,6 +237,7 @@ std::optional<DiskId> SpaceMap::FindBestDisk(const Query& query, NodeId partner,
   const bool has_partner = partner != 0 || partner_count_ > 1;
   const std::optional<size_t> required_rack = FindRequiredRack(request);
   std::optional<Rank> best;
+  const auto is_outranked = [&](const Rank& rank) { return best && rank > *best; };
   const auto rank_node = [&](NodeId id) {
     const NodeSpace& node = nodes_[id];
     if (!is_eligible(id) || std::ranges::count(request.other_homes, id, &DiskId::node) > 0) return;
@@ -240,16 +248,16 @@ std::optional<DiskId> SpaceMap::FindBestDisk(const Query& query, NodeId partner,
               GetRoleMismatch(node, request, has_partner),
               model_.kind == PolicyKind::kAlwaysOn ? node.usage.size : 0, LocalityRank(),
               GetRackRank(node, request), id);
-    if (best && rank > *best) return;
+    if (is_outranked(rank)) return;
     const Fit fit = GetBestFit(id, query, id == partner);
     std::get<Fit>(rank) = GetRankedFit(fit);
-    if (fit == Fit::kFull || (best && rank > *best)) return;
+    if (fit == Fit::kFull || is_outranked(rank)) return;
     if (IsSaturated(id, query, fit)) {
       std::get<int>(rank) = std::max(std::get<int>(rank), kSaturatedNode);
       std::get<uint64_t>(rank) = node.usage.incoming_size;
     }
     std::get<LocalityRank>(rank) = GetLocalityRank(id, query, fit);
-    if (!best || rank < *best) best = rank;
+    if (!is_outranked(rank)) best = rank;
   };
 
   // The partner or a node of the volume usually outranks the best that any other node can be.
@@ -329,8 +337,9 @@ void SpaceMap::CountDiskUsage(DiskId disk, const DiskUsage& usage, int sign) {
 
 void SpaceMap::CountFreeSize(RackSpace& rack, const DiskSpace& disk, int sign) const {
   rack.free_size += sign * disk.free_size;
-  if (disk.free_size > 0)
+  if (disk.free_size > 0) {
     rack.usable_size += sign * (disk.free_size / max_run_size_ * max_run_size_);
+  }
 }
 
 void SpaceMap::CountNodeInRack(const NodeSpace& node, int sign) {
