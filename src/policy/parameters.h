@@ -190,7 +190,7 @@ struct PolicyParameters {
     // A backlog below this share of one log waits for `small_backlog_factor` reclaim intervals.
     double small_backlog_share = 0.02;
     double small_backlog_factor = 5;
-    // On a powered server, it waits only until the writes have taken this share of the hosted logs.
+    // It waits only until the writes have taken this share of the hosted logs.
     double max_pinned_fill = 0.12;
     // A disk that spins up for another reason catches up from this share of its interval.
     double early_age = 0.25;
@@ -376,7 +376,8 @@ struct PolicyParameters {
   } tiers;
 
   struct Migration {
-    Duration min_learning_time = 2h;
+    Duration min_learning_time = 2h;  // Of the leader.
+    Duration min_history_time = 24h;  // Of most volumes.
     // A plan must repay its energy within this time.
     Duration horizon = 72h;
     // Covers the servers of the other homes, the waits between copies, and wrong forecasts.

@@ -112,7 +112,7 @@ void WeeklySchedule::SummarizeLevels() {
   const int64_t busy_count =
       std::ranges::count_if(levels(), [](uint8_t level) { return level >= kBusy; });
   has_been_busy_ = busy_count > 0;
-  is_day_known_ = observed_count * kSlotDuration >= 20h;
+  observed_time_ = observed_count * kSlotDuration;
   is_continuous_ = 100 * busy_count > kParameters.schedule.continuous_percent * observed_count;
 }
 

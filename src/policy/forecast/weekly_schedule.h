@@ -30,7 +30,8 @@ class WeeklySchedule {
   bool is_time_known() const { return is_time_known_; }
 
   // True once the observed time is likely to include the daily peak.
-  bool is_day_known() const { return is_day_known_; }
+  bool is_day_known() const { return observed_time_ >= 20h; }
+  Duration observed_time() const { return observed_time_; }  // At most a week.
   // True if the volume was busy for nearly all of the observed time.
   bool is_continuous() const { return is_continuous_; }
 
@@ -49,7 +50,7 @@ class WeeklySchedule {
 
   // One element. Few samples need it, and the state of the others stays compact without it.
   std::vector<Levels> levels_{Levels{}};
-  bool is_day_known_ = false;
+  Duration observed_time_{};
   bool is_continuous_ = false;
   bool has_been_busy_ = false;
   std::optional<int64_t> slot_;

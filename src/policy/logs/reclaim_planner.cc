@@ -30,7 +30,7 @@ double ComputePinningFactor(const ClusterModel& model) {
 
 // Returns the age of the disk's backlog as a multiple of the age at which its catch-up is due.
 double GetRelativeAge(const ClusterModel& model, const DiskModel& disk,
-                      double small_backlog_factor = kParameters.reclaim.small_backlog_factor) {
+                      double small_backlog_factor) {
   const bool is_small =
       static_cast<double>(disk.pending_bytes) <
       kParameters.reclaim.small_backlog_share * model.disk_costs.mean_log_capacity;
@@ -38,10 +38,10 @@ double GetRelativeAge(const ClusterModel& model, const DiskModel& disk,
          (ToSeconds(model.config.policy.reclaim_interval) * (is_small ? small_backlog_factor : 1));
 }
 
-double GetMaxRelativeAge(const ClusterModel& model, const NodeModel& node) {
+double GetMaxRelativeAge(const ClusterModel& model, const NodeModel& node, double pinning_factor) {
   double age = 0;
   for (const DiskModel& disk : node.disks) {
-    if (disk.can_catch_up()) age = std::max(age, GetRelativeAge(model, disk));
+    if (disk.can_catch_up()) age = std::max(age, GetRelativeAge(model, disk, pinning_factor));
   }
   return age;
 }
@@ -75,8 +75,9 @@ bool StartImmediateCatchUps(const ClusterModel& model, bool is_cluster_urgent,
                             double pinning_factor, const NodeModel& node, ReclaimSchedule& result) {
   const bool stays_powered = node.is_running() && model.GetDemand(node) >= NodeDemand::kSecondHome;
   // A boot spins every disk.
-  const bool shares_boot = node.power_state == NodePowerState::kBooting && !model.cap &&
-                           GetMaxRelativeAge(model, node) >= kParameters.reclaim.early_age;
+  const bool shares_boot =
+      node.power_state == NodePowerState::kBooting && !model.cap &&
+      GetMaxRelativeAge(model, node, pinning_factor) >= kParameters.reclaim.early_age;
   bool is_node_urgent = false;
   for (const DiskModel& disk : node.disks) {
     ReclaimSchedule::Disk& state = result.disks[disk.id];
@@ -85,8 +86,13 @@ bool StartImmediateCatchUps(const ClusterModel& model, bool is_cluster_urgent,
     const bool is_urgent = disk.pending_bytes > 0 && (is_cluster_urgent || disk.is_backlog_urgent);
     // A disk that a read has spun up takes its catch-up early, which saves a start/stop cycle.
     const double due_age = IsSpinning(disk.report.state) ? kParameters.reclaim.early_age : 1;
+    // An overdrawn budget would keep all disks of a server of second homes spinning for hours.
+    const bool can_afford_spin_up = model.kind != PolicyKind::kAdaptive ||
+                                    model.IsPermanent(node) || disk.is_spinning_or_starting() ||
+                                    disk.cycle_credit >= 1;
     if (is_urgent || shares_boot ||
-        (stays_powered && GetRelativeAge(model, disk, pinning_factor) >= due_age)) {
+        (stays_powered && can_afford_spin_up &&
+         GetRelativeAge(model, disk, pinning_factor) >= due_age)) {
       StartCatchUp(disk, model.time, result);
     }
     if (is_urgent && disk.is_usable) state.last_urgent_time = model.time;
@@ -100,9 +106,9 @@ bool StartImmediateCatchUps(const ClusterModel& model, bool is_cluster_urgent,
 }
 
 // Returns the highest relative age on `node`, or 0 if a disk cannot afford the boot.
-double GetCatchUpPriority(const ClusterModel& model, const NodeModel& node) {
+double GetCatchUpPriority(const ClusterModel& model, const NodeModel& node, double pinning_factor) {
   if (node.GetBootCredit() < 1) return 0;
-  const double priority = GetMaxRelativeAge(model, node);
+  const double priority = GetMaxRelativeAge(model, node, pinning_factor);
   // A catch-up that is half due shares the boot of a periodic check.
   return node.is_check_due ? 2 * priority : priority;
 }
@@ -143,7 +149,8 @@ ReclaimSchedule PlanCatchUps(const ClusterModel& model) {
     if (IsCatchingUp(result, node.id)) {
       result.demands.Raise(node.id, NodeDemand::kReclaim);
       ++catch_up_count;
-    } else if (const double priority = GetCatchUpPriority(model, node); priority >= 1) {
+    } else if (const double priority = GetCatchUpPriority(model, node, pinning_factor);
+               priority >= 1) {
       due_nodes.emplace_back(-priority, node.id);
     }
   }

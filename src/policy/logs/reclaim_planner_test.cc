@@ -17,6 +17,13 @@ class ReclaimPlannerTest : public PolicyFixture {
     cluster_.volumes.at(volume_).report.home_disks = {
         {.disk = disk, .pending_bytes = kMiB, .pending_age = age}};
   }
+  void WriteOtherVolume() {
+    VolumeCounters& counters = cluster_.volumes.at(CreateVolume(700 * kGiB)).report.counters;
+    for (Duration elapsed{}; elapsed < 10min; elapsed += kStep) {
+      counters.written_bytes += 50 * kMiB;
+      RunFor(kStep);
+    }
+  }
   ReclaimMode GetReclaimMode(DiskId disk) const {
     return plan_.nodes.at(disk.node).disks[disk.index].reclaim_mode;
   }
@@ -29,13 +36,30 @@ TEST_F(ReclaimPlannerTest, SmallBacklogWaitsOnlyWhileItPinsLittleOfTheLogs) {
   SetBacklog(disk, 3h);
   RunFor(1min);
   ASSERT_EQ(GetReclaimMode(disk), ReclaimMode::kNone);
-
-  VolumeCounters& counters = cluster_.volumes.at(CreateVolume(700 * kGiB)).report.counters;
-  for (Duration elapsed{}; elapsed < 10min; elapsed += kStep) {
-    counters.written_bytes += 50 * kMiB;
-    RunFor(kStep);
-  }
+  WriteOtherVolume();
   EXPECT_EQ(GetReclaimMode(disk), ReclaimMode::kEager);
+}
+
+TEST_F(ReclaimPlannerTest, SmallBacklogThatPinsTheLogsBootsItsServer) {
+  const DiskId disk = GetHome(volume_, 1);
+  SetBacklog(disk, 3h);
+  WriteOtherVolume();
+  EXPECT_TRUE(IsPowered(disk.node));
+}
+
+TEST_F(ReclaimPlannerTest, CatchUpOnAServerThatIsPoweredForAMoveDoesNotOverdrawTheBudget) {
+  const DiskId disk = GetHome(volume_, 1);
+  VolumeObservation& volume = cluster_.volumes.at(volume_);
+  volume.state.runs.emplace_back().homes = {
+      {.disk = GetHome(volume_, 0)}, {.disk = disk}, {.disk = {7, 0}, .is_leaving = true}};
+  ++volume.change_count;
+  RunFor(1min);
+  ASSERT_TRUE(IsPowered(disk.node));
+  // Leaves less than one of the initial 4.8 cycles.
+  GetDisk(disk).spin_up_count = 5;
+  SetBacklog(disk, 13h);
+  RunFor(1min);
+  EXPECT_EQ(GetReclaimMode(disk), ReclaimMode::kNone);
 }
 
 TEST_F(ReclaimPlannerTest, CatchUpSharesABootThatHasAnotherCause) {

@@ -234,10 +234,12 @@ void ConsolidationPlanner::PlanDueCell(ClusterModel& model, const SpaceMap& spac
 std::vector<ConsolidationPlanner::Transfer> ConsolidationPlanner::PlanTransfers(
     ClusterModel& model, const SpaceMap& space, std::span<const NodeId> nodes, bool is_continued) {
   const LayoutDraft draft = BuildLayoutDraft(model, space, nodes, tiers_);
-  // A plan without the peak would be replaced the next night; see journal/tiered-placement.md.
+  // A plan that misses the peak or a nightly job would soon be replaced; see
+  // journal/idle-servers.md.
   const size_t known_count =
       std::ranges::count_if(draft.volumes, [&](const LayoutDraft::Volume& volume) {
-        return model.volumes.at(volume.id).history.usage().is_peak_known();
+        return model.volumes.at(volume.id).history.schedule().observed_time() >=
+               kParameters.migration.min_history_time;
       });
   if (2 * known_count <= draft.volumes.size()) return {};
   std::optional<TierAssignment> assignment;

@@ -1,3 +1,5 @@
+#include <absl/functional/function_ref.h>
+
 #include "policy/policy_test_fixture.h"
 
 namespace spindown {
@@ -21,7 +23,7 @@ TEST_F(ConsolidationTest, BusyVolumesLeaveTheServersThatTheShedReserveNeeds) {
     read_rates_[CreateVolume(200 * kGiB)] = 5;
     for (int count = 0; count < 4; ++count) CreateVolume(2262 * kGiB);
   }
-  RunFor(17h);
+  RunFor(23h);
   for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) {
     EXPECT_EQ(move.source->node, move.target->node);
   }
@@ -45,14 +47,28 @@ class ProviderTest : public ConsolidationTest {
     for (VolumeId id = 1; id <= kVolumeCount; ++id) CreateVolume((20 + ((id * 37) % 110)) * kGiB);
   }
 
+  void RecordRequests(int step, bool is_peak) {
+    for (auto& [id, volume] : cluster_.volumes) {
+      if (id % 10 != 0) ++volume.report.counters.write_count;
+      if (!IsCold(id) && (is_peak || (id + step) % 12 == 0)) RecordReads(id, 8);
+    }
+  }
+
   void RunHours(int hour_count, bool is_peak) {
     for (int step = 0; step < 12 * hour_count; ++step) {
-      for (auto& [id, volume] : cluster_.volumes) {
-        if (id % 10 != 0) ++volume.report.counters.write_count;
-        if (!IsCold(id) && (is_peak || (id + step) % 12 == 0)) RecordReads(id, 8);
-      }
+      RecordRequests(step, is_peak);
       move_count_ += ApplyMovesFor(5min);
       ExpectValidLayout();
+    }
+  }
+
+  // Calls record_reads(step) and plans once for every 5 minutes, without moves.
+  void LearnHours(int hour_count, absl::FunctionRef<void(int)> record_reads) {
+    for (int step = 0; step < 12 * hour_count; ++step) {
+      record_reads(step);
+      cluster_.time += 5min - kStep;
+      cluster_.wall_time += 5min - kStep;
+      RunFor(kStep);
     }
   }
 
@@ -87,11 +103,12 @@ class ProviderTest : public ConsolidationTest {
 // The volumes would fill 38.6 disks, and the hot ones 31.5.
 TEST_F(ProviderTest, NewVolumesFillTheFewestServers) { EXPECT_EQ(CountNodes(ListHotDisks()), 10); }
 
-TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOnePeakAndMovesStop) {
-  RunHours(3, /*is_peak=*/false);
+TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOneDayAndMovesStop) {
+  LearnHours(18, [&](int step) { RecordRequests(step, /*is_peak=*/false); });
   RunHours(3, /*is_peak=*/true);
+  RunHours(2, /*is_peak=*/false);
   EXPECT_EQ(move_count_, 0);
-  RunHours(6, /*is_peak=*/false);
+  RunHours(7, /*is_peak=*/false);
   EXPECT_LE(ListHotDisks().size(), 33);
   EXPECT_LE(CountNodes(ListHotDisks()), 9);
   move_count_ = 0;
@@ -102,18 +119,18 @@ TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOnePeakAndMovesStop) {
 // A third of the volumes is read all night. The others get too many bursts for their disks to
 // sleep.
 TEST_F(ProviderTest, ServersWithoutNightReadsBecomeTheShedReserve) {
-  const auto run_hours = [&](int hour_count, bool is_peak) {
-    for (int step = 0; step < 12 * hour_count; ++step) {
-      for (const auto& [id, volume] : cluster_.volumes) {
-        if (is_peak || id % 3 == 0 || (id + step) % 60 == 0) RecordReads(id, 8);
-      }
-      ApplyMovesFor(5min);
+  const auto record_reads = [&](int step, bool is_peak) {
+    for (const auto& [id, volume] : cluster_.volumes) {
+      if (is_peak || id % 3 == 0 || (id + step) % 60 == 0) RecordReads(id, 8);
     }
   };
-  run_hours(3, /*is_peak=*/false);
+  LearnHours(10, [&](int step) { record_reads(step, /*is_peak=*/true); });
+  LearnHours(14, [&](int step) { record_reads(step, /*is_peak=*/false); });
   const size_t initial_count = CountPoweredNodes();
-  run_hours(3, /*is_peak=*/true);
-  run_hours(6, /*is_peak=*/false);
+  for (int step = 0; step < 12 * 6; ++step) {
+    record_reads(step, /*is_peak=*/false);
+    ApplyMovesFor(5min);
+  }
   ExpectValidLayout();
   EXPECT_LE(CountPoweredNodes(), initial_count - 3);
 }

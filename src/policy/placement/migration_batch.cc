@@ -59,8 +59,10 @@ MigrationBatch PlanMigrationBatch(const ClusterModel& model) {
   }
   const std::optional<TimePoint> latest_time = std::ranges::max(times);
   for (const NodeModel& node : model.nodes) {
-    // A node that could not afford to join again stays until all moves have ended.
-    const bool must_stay = times[node.id] && node.GetBootCredit() < kMinCreditToLeave;
+    // A node that could not afford to join again stays until all moves have ended. At the peak, a
+    // large cluster always has some.
+    const bool must_stay =
+        times[node.id] && !model.is_busy && node.GetBootCredit() < kMinCreditToLeave;
     if (!model.cap && node.is_usable &&
         model.IsWithin(must_stay ? latest_time : times[node.id],
                        kParameters.migration.batch_hold_time)) {
