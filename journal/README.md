@@ -148,5 +148,6 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 - [Review of the pipelined log, emergency renewals and safer recovery defaults](review-log-pipeline-and-power-defaults.md)
 - [Review of "Homes hold ranges"](review-of-homes-hold-ranges.md)
 - [Review of kept snapshots, direct copies and reused names](review-of-loss-copy-and-names.md)
+- [Review of sustained writers, thin volumes and partners](review-of-sustained-writers-and-thin-volumes.md)
 - [Review of overlapping writes, relayed reads and retired snapshot versions](review-of-overlapping-writes-and-relayed-reads.md)
 - [Review of changed tests and gates](test-review.md)
