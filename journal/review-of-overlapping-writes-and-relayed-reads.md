@@ -23,6 +23,7 @@ One run of each pair set `manager.commit_spacing_ms` high enough to defer commit
 | Two of 330 s | 89 | 332,184 | 394,929 | 0 |
 | Two of 300 s with logs of 16 MiB. They took 237 snapshots of a busy volume, and 841 of a mostly idle one, about half of them directly after a deletion. | 80 | 278,857 | 220,945 | 0 |
 | Two of 200 s with full logs of 2 MiB, which refused 24,467 writes | 52 | 82,153 | 192,069 | 0 |
+| Two of 110 and 130 s on `65ad612a`, one with thin volumes and one with snapshots | 29 | 132,012 | 165,458 | 0 |
 | Control: the mutation `resend-replaced-sectors` | 3 | 12,578 | 14,873 | 146 |
 
 The schedule of the [earlier check](promise-check-of-the-control-plane.md) also passed once, with 100 small volumes, 107 faults and commands, and 53,214 requests to its main volumes.
@@ -65,5 +66,6 @@ The schedule of the [earlier check](promise-check-of-the-control-plane.md) also 
 - The fault simulation has at most 8 nodes, so no seed has a server with several partners. Under a hard cap, the replacement of one failed server then needs a slot for each partner.
 - No run shows that the real processes took a deferred commit, a skipped snapshot version or a direct preservation, because they do not report probes.
 - Hung disks, queued handovers and the leader's filters at scale, and overlapping writes to clones or during a revert.
+- The code of thin volumes and of sustained writers, which was not read.
 - A restore of the metadata that revives a deleted snapshot.
 - The journals now learn of a deleted volume up to 10 ms for each node later after a node's failure. The effect on a restore was not tested.
