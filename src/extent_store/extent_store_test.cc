@@ -160,23 +160,19 @@ TEST_F(ThinHomeTest, ChunkThatIsZeroedInUnalignedPartsIsReusedWithoutItsData) {
 
 TEST_F(ThinHomeTest, DelayedReadNeverReturnsTheDataOfTheNextOwnerOfItsChunk) {
   FillDisk();
-  // Client reads of the other chunks keep the background read in the disk's queue.
-  for (uint64_t index = 0; index < 400; ++index) {
-    Call(ReadHomeRequest{.header = header_,
-                         .home = MakeThinHome(1),
-                         .ranges = {{GetOffset(2 + (2 * (index % 8))), 512}}});
+  // It maps all ranges at its start, and reads the first chunk in its last batch.
+  ReadHomeRequest read{
+      .header = header_, .home = MakeThinHome(1), .priority = IoPriority::kBackground};
+  for (uint64_t index = 0; index < 2000; ++index) {
+    read.ranges.push_back({GetOffset(2 + (2 * (index % 8))), 512});
   }
-  const auto delayed_read = Call(ReadHomeRequest{.header = header_,
-                                                 .home = MakeThinHome(1),
-                                                 .priority = IoPriority::kBackground,
-                                                 .ranges = {{kGiB, 512}}});
-  for (WriteHomeRequest request : {MakeWrite(MakeThinHome(1), MakeSector('\0')),
-                                   MakeWrite(MakeThinHome(2), MakeSector('b'))}) {
-    request.priority = IoPriority::kClientRead;
-    if (request.home.id == 1) request.zero_ranges = {{kGiB + 512, kExtentSize - 512}};
-    ASSERT_TRUE(world_.RunToCompletion(Call(request)));
-  }
-  EXPECT_NE(world_.RunToCompletion(delayed_read).value().data.ToString(), MakeSector('b'));
+  read.ranges.push_back({kGiB, 512});
+  const auto delayed_read = Call(read);
+  ASSERT_TRUE(ZeroRange(1, {kGiB, kExtentSize}));
+  ASSERT_TRUE(WriteChunk(2, 0, 'b'));
+  ASSERT_FALSE(delayed_read.is_ready());
+  const std::string data = world_.RunToCompletion(delayed_read).value().data.ToString();
+  EXPECT_EQ(data.substr(data.size() - 512), MakeSector('\0'));
 }
 
 TEST_F(ExtentStoreTest, HomeOfAnotherNonceIsInvisibleAndKept) {

@@ -203,3 +203,14 @@ def test_slot_stays_off_through_a_boot_and_a_read_powers_it_on(start_cluster):
     assert get_spin_up_counts(cluster, "share")[0] > counts[0]
     wait_until(are_slots_off, "the slots of the homes are off again")
     assert handle.pread(2 * MIB, 0) == b"x" * MIB + bytes(MIB)
+
+
+def test_sleep_of_a_reduced_volume_records_no_wake_up(start_cluster):
+    cluster = start_cluster()
+    cluster.create_volume("share")
+    cluster.wait_for_volume("share", state="reduced")
+    cluster.connect("share").pwrite(b"x" * 4096, 0)
+    cluster.run("volume", "sleep", "share")
+    reasons = [event["reason"] for event in cluster.run_json("events")["events"]]
+    assert "put to sleep by command" in reasons
+    assert "woken by command" not in reasons

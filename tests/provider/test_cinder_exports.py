@@ -34,6 +34,7 @@ else:
 
 def test_default_attachment_is_an_iscsi_export(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster(nodes=3, disk_profile="passthrough", policy="always-on", tls=True)
+    cluster.run("config", "set", "policy.overcommit_ratio=3")
     state_path = tmp_path / "exports.json"
     state_path.write_text("[]")
     (tmp_path / "spindown").write_text(f"#!{sys.executable}{STUB}")
@@ -46,7 +47,10 @@ def test_default_attachment_is_an_iscsi_export(start_cluster, tmp_path, monkeypa
     options["spindown_tls_certificates"] = str(cluster.create_client_certificates("cinder1"))
 
     with run_cinder(tmp_path, options) as client:
-        volume = wait_for_status(client.volumes.create(1))
+        # Only as a thin volume does it fit, also for Cinder's scheduler.
+        size_gb = cluster.get_status()["capacity"]["total_bytes"] // 2 // 2**30 + 1
+        volume = wait_for_status(client.volumes.create(size_gb))
+        assert cluster.get_volume(f"volume-{volume.id}")["is_thin"]
         attachment = client.attachments.create(volume.id, {"initiator": INITIATOR})
         client.attachments.complete(attachment["id"])
         (export,) = json.loads(state_path.read_text())
