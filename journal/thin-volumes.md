@@ -53,6 +53,7 @@ the larger disk has shorter seeks over the same data.
 - The first planner of moves off a filling disk took its candidates from the `VolumeState`. The policy's copy omits the runs of a volume without a move, so it
   found none. The comparison with the full plan showed that in 3 of 700 fault seeds.
 - With runs of two chunks, the spare chunk was half of an empty volume. A thin run now has at least 16.
+- A home first inspected at most 512 KiB of written units for zeros, so a chunk with more stayed mapped after its release. A model reviewer found that.
 - The trim of a snapshot store started only at a recovery, and so not after a volume's first snapshot.
 
 ## Not done

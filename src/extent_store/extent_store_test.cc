@@ -158,6 +158,16 @@ TEST_F(ThinHomeTest, ChunkThatIsZeroedInUnalignedPartsIsReusedWithoutItsData) {
             MakeSector('b') + std::string(kExtentSize - 512, '\0'));
 }
 
+TEST_F(ThinHomeTest, ChunkWithManyWrittenUnitsOfZerosIsUnmapped) {
+  HomeReference home = MakeThinHome(1);
+  home.chunk_size = 12 * kExtentSize;
+  ASSERT_TRUE(Write(home, std::string(home.chunk_size, 'a')));
+  WriteHomeRequest request = MakeWrite(home, std::string(home.chunk_size - 512, '\0'));
+  request.zero_ranges = {{kGiB + home.chunk_size - 512, 512}};
+  ASSERT_TRUE(world_.RunToCompletion(Call(request)));
+  EXPECT_TRUE(Write(MakeHome(2, GetDataRange().length / kExtentSize), MakeSector('b')));
+}
+
 TEST_F(ThinHomeTest, DelayedReadNeverReturnsTheDataOfTheNextOwnerOfItsChunk) {
   FillDisk();
   // It maps all ranges at its start, and reads the first chunk in its last batch.

@@ -12,8 +12,9 @@
 namespace spindown {
 namespace {
 
-// A trim that arrives in parts leaves units that are written, but hold only zeros.
-constexpr uint64_t kMaxInspectedSize = 512 * kKiB;
+// A trim that arrives in parts leaves units that are written, but hold only zeros. They are read in
+// steps of this size, of which a chunk with data usually needs one.
+constexpr uint64_t kInspectionStepSize = 256 * kKiB;
 
 ByteRange GetChunk(const HomeEntry& entry, uint64_t offset) {
   const uint64_t start = entry.run.offset + AlignDown(offset - entry.run.offset, entry.chunk_size);
@@ -106,21 +107,20 @@ Task<Result<>> HomeDisk::UnmapEmptyChunks(LocalHome& home, std::span<const ByteR
 
 Task<Result<bool>> HomeDisk::HasOnlyZeros(const ByteRanges& device_ranges, IoContext context) {
   ByteRanges written_ranges;
-  uint64_t written_size = 0;
   for (const ByteRange range : device_ranges) {
     const Result<ByteRanges> found = co_await table().units().FindWrittenRanges(range, context);
     if (!found) co_return ForwardError(found);
     for (const ByteRange written : *found) {
-      written_ranges.push_back(written);
-      written_size += written.length;
+      VisitAlignedParts(written, kInspectionStepSize,
+                        [&](ByteRange part) { written_ranges.push_back(part); });
     }
   }
-  if (written_size > kMaxInspectedSize) co_return false;
-  if (written_size == 0) co_return true;
-  const Result<Payload> data = co_await data_.Read(written_ranges, {context});
-  if (HasError(data, ErrorCode::kCorrupt)) co_return false;
-  if (!data) co_return ForwardError(data);
-  if (!data->IsAllZeros()) co_return false;
+  for (const ByteRange written : written_ranges) {
+    const Result<Payload> data = co_await data_.Read({written}, {context});
+    if (HasError(data, ErrorCode::kCorrupt)) co_return false;
+    if (!data) co_return ForwardError(data);
+    if (!data->IsAllZeros()) co_return false;
+  }
   for (const ByteRange written : written_ranges) {
     const Result<> zeroed = co_await data_.Zero(written, {context});
     if (!zeroed) co_return ForwardError(zeroed);

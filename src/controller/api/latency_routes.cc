@@ -14,7 +14,7 @@
 namespace spindown {
 namespace {
 
-constexpr Duration kPeerTimeout = 8s;
+constexpr Duration kQueryTimeout = 25s;
 constexpr int64_t kDefaultMinuteCount = 60;
 constexpr int64_t kMaxDefaultStepCount = 288;
 constexpr int64_t kMaxStepCount = 1440;
@@ -153,7 +153,7 @@ Task<Result<HttpResponse>> GetVolumeLatency(const ApiCall& call) {
   const Result<QuerySamplesRequest> query = ParseVolumeQuery(call);
   if (!query) co_return ForwardError(query);
   Clock& clock = call.controller.leader()->environment().clock();
-  Result<HistoryResult> result = co_await call.history->QueryCopies(*query, kPeerTimeout);
+  Result<HistoryResult> result = co_await call.history->QueryCopies(*query, kQueryTimeout);
   if (!result) co_return ForwardError(result);
   VolumeSample total;
   JsonArrayText points;
@@ -181,7 +181,7 @@ Task<Result<HttpResponse>> ListSlowestVolumes(const ApiCall& call) {
                         kMaxVolumeLimit);
   }
   query->slowest_count = *limit;
-  const Result<HistoryResult> result = co_await call.history->QueryCopies(*query, kPeerTimeout);
+  const Result<HistoryResult> result = co_await call.history->QueryCopies(*query, kQueryTimeout);
   if (!result) co_return ForwardError(result);
   const Result<Leader*> leader = call.GetLeader();
   if (!leader) co_return ForwardError(leader);

@@ -23,6 +23,11 @@ constexpr size_t kMaxQueryCount = 8;
 
 int64_t ToMinute(WallTime time) { return time.time_since_epoch() / 1min; }
 
+Task<> SetPromise(Task<Result<QuerySamplesResponse>> query,
+                  Promise<Result<QuerySamplesResponse>> promise) {
+  promise.SetValue(co_await query);
+}
+
 void MergeCopy(const QuerySamplesResponse& copy, HistoryResult& result) {
   for (const SamplePoint& point : copy.points) {
     Result<VolumeSample> sample = DecodeSample(point.bytes);
@@ -60,14 +65,21 @@ LatencyHistory::LatencyHistory(LatencyHistoryOptions options)
 int64_t LatencyHistory::GetCurrentMinute() const { return ToMinute(clock_.GetWallTime()); }
 
 Task<Result<HistoryResult>> LatencyHistory::QueryCopies(QuerySamplesRequest query,
-                                                        Duration peer_timeout) {
+                                                        Duration timeout) {
   if (const Result<> valid = ValidateQuery(query); !valid) co_return ForwardError(valid);
   std::vector<PendingCall<QuerySamplesResponse>> calls;
   for (const PeerId peer : ListPeers()) {
-    calls.push_back(CallPeer(network_, peer, query, peer_timeout));
+    calls.push_back(CallPeer(network_, peer, query, timeout));
   }
   HistoryResult result;
-  const Result<QuerySamplesResponse> local_copy = co_await QueryStore(query);
+  const Promise<Result<QuerySamplesResponse>> promise;
+  const auto local_call = promise.GetFuture();
+  tasks_.Spawn(SetPromise(QueryStore(query), promise));
+  if (!local_call.is_ready()) co_await clock_.WaitFor(local_call.completed(), timeout);
+  Result<QuerySamplesResponse> local_copy = MakeError(
+      ErrorCode::kTimeout, "the latency history has not answered within {} s; use a shorter period",
+      ToSeconds(timeout));
+  if (local_call.is_ready()) local_copy = co_await local_call;
   bool has_copy = local_copy.has_value();
   if (local_copy) MergeCopy(*local_copy, result);
   for (const auto& call : calls) {

@@ -39,9 +39,9 @@ class LatencyHistory {
   explicit LatencyHistory(LatencyHistoryOptions options);
 
   int64_t GetCurrentMinute() const;
-  // Omits the standbys that do not answer within `peer_timeout`. Fails with kInvalidArgument, and
-  // with kUnavailable if no copy answers.
-  Task<Result<HistoryResult>> QueryCopies(QuerySamplesRequest query, Duration peer_timeout);
+  // Omits the copies that do not answer within `timeout`. Fails with kInvalidArgument, and with
+  // kUnavailable or kTimeout if none answers.
+  Task<Result<HistoryResult>> QueryCopies(QuerySamplesRequest query, Duration timeout);
 
  private:
   Result<EmptyResponse> HandleSamples(AddSamplesRequest request);

@@ -190,9 +190,13 @@ Result<> SampleStore::FlushMinutes(int64_t end_minute) {
 }
 
 void SampleStore::DeleteOldFiles(int64_t current_minute, uint64_t max_size) {
-  while (!file_sizes_.empty()) {
+  // A clock that has jumped forward must not erase the whole history at once.
+  constexpr int kMaxExpiredCount = 3;
+  for (int count = 0; !file_sizes_.empty(); ++count) {
     const auto [key, size] = *file_sizes_.begin();
-    if (total_size_ <= max_size && key.first >= current_minute - kRetentionMinutes) return;
+    const bool may_expire =
+        count < kMaxExpiredCount && key.first < current_minute - kRetentionMinutes;
+    if (total_size_ <= max_size && !may_expire) return;
     std::error_code ignored_error;
     std::filesystem::remove(GetPath(key), ignored_error);
     total_size_ -= size;

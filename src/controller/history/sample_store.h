@@ -33,7 +33,7 @@ class SampleStore {
   void AddSamples(int64_t minute, std::span<const EncodedSample> samples);
   // Moves the minutes before `end_minute` to files. After an error they are lost.
   Result<> FlushMinutes(int64_t end_minute);
-  // Deletes the oldest files, until the others are within the retention and `max_size`.
+  // Deletes the oldest files, until the others are within `max_size`, and a few expired ones.
   void DeleteOldFiles(int64_t current_minute, uint64_t max_size);
   // Requires a valid `query`.
   QuerySamplesResponse QuerySamples(const QuerySamplesRequest& query) const;

@@ -80,6 +80,15 @@ TEST_F(SampleStoreTest, DeletesTheOldestFilesBeyondTheSizeOrTheRetention) {
   EXPECT_THAT(QueryRows({kMinute, kMinute + 4, 1, {1}}), testing::ElementsAre(Row(1, 3, 1)));
 }
 
+TEST_F(SampleStoreTest, ClockJumpExpiresOnlyAFewFiles) {
+  for (int64_t index = 0; index < 10; ++index) {
+    store.AddSamples(kMinute + index, std::array{MakeSample(1, 1)});
+  }
+  ASSERT_TRUE(store.FlushMinutes(INT64_MAX));
+  store.DeleteOldFiles(2 * kMinute, kGiB);
+  EXPECT_EQ(QueryRows({kMinute, kMinute + 10, 1, {1}}).size(), 7);
+}
+
 TEST_F(SampleStoreTest, DamageOfAnyByteYieldsTheRightSampleOrNone) {
   store.AddSamples(kMinute, std::array{MakeSample(1, 5, 10), MakeSample(2, 6)});
   ASSERT_TRUE(store.FlushMinutes(INT64_MAX));
