@@ -60,7 +60,7 @@ void RunMonitor::RecordRunStart() {
 }
 
 Task<> RunMonitor::SampleCluster(bool should_check_reserve) {
-  TimelineSampler sampler(cluster_);
+  TimelineSampler sampler(cluster_, /*can_degrade=*/!scenario_.flow_step);
   const Duration row_interval = ChooseRowInterval(workload_.duration);
   const Duration sample_interval = std::min<Duration>(row_interval, 1min);
   for (Duration elapsed{}; elapsed < workload_.duration;) {

@@ -76,8 +76,9 @@ LogUsage SummarizeLogs(const ClusterObservation& observation) {
   return usage;
 }
 
-TimelineSampler::TimelineSampler(SimulatedCluster& cluster)
+TimelineSampler::TimelineSampler(SimulatedCluster& cluster, bool can_degrade)
     : cluster_(cluster),
+      can_degrade_(can_degrade),
       start_time_(cluster.world().clock().GetTime()),
       previous_meters_(ReadClusterMeters(cluster)) {}
 
@@ -145,7 +146,7 @@ void TimelineSampler::AddReportedValues(nlohmann::ordered_json& values) {
   values["mean_log_fill"] = RoundForOutput(logs.mean_fill_fraction);
   values["max_log_fill"] = RoundForOutput(logs.max_fill_fraction);
   values["live_log_bytes"] = logs.live_bytes;
-  values["degraded_bytes"] = leader ? SumDegradedSizes(*leader) : 0;
+  values["degraded_bytes"] = leader && can_degrade_ ? SumDegradedSizes(*leader) : 0;
   AddPlanValues(leader ? leader->plan() : empty_plan, values);
 }
 

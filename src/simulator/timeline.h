@@ -33,7 +33,8 @@ LogUsage SummarizeLogs(const ClusterObservation& observation);
 class TimelineSampler {
  public:
   // The run starts now. `cluster` must outlive the sampler.
-  explicit TimelineSampler(SimulatedCluster& cluster);
+  // Without `can_degrade` it visits no home, and `degraded_bytes` is 0.
+  TimelineSampler(SimulatedCluster& cluster, bool can_degrade);
 
   // Describes the time since the previous row, in which `requests` completed. `causes` is
   // cumulative since the start of the run.
@@ -43,6 +44,7 @@ class TimelineSampler {
   void AddReportedValues(nlohmann::ordered_json& values);
 
   SimulatedCluster& cluster_;
+  bool can_degrade_;
   TimePoint start_time_;
   MeterSnapshot previous_meters_;
   JoulesByCause previous_causes_;
