@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kBatchSize = 128;
 constexpr Duration kMaxStreamStoreDelay = 1h;
 constexpr Duration kMaxQuietReportDelay = 10min;
+// The volumes that defer nothing in a step must cover every log group.
+constexpr size_t kMinVolumesPerStep = 100;
 
 }  // namespace
 
@@ -21,8 +23,11 @@ FlowCluster::FlowCluster(const Config& config, uint32_t node_count, Clock& clock
       tallies_(threads_.thread_count(), LoadTally(context_.disks, context_.hosts.size())) {}
 
 void FlowCluster::DeferMinorChanges(Duration step_duration) {
-  context_.stream_store_period = kMaxStreamStoreDelay / step_duration;
-  context_.quiet_report_period = kMaxQuietReportDelay / step_duration;
+  const auto get_period = [&](Duration max_delay) {
+    return std::clamp<size_t>(volumes_.size() / kMinVolumesPerStep, 1, max_delay / step_duration);
+  };
+  context_.stream_store_period = get_period(kMaxStreamStoreDelay);
+  context_.quiet_report_period = get_period(kMaxQuietReportDelay);
 }
 
 void FlowCluster::SetNodeDevices(NodeId node, SimulatedDisks* disks) {
