@@ -16,8 +16,8 @@ inside the real `SimulatedCluster`, and adds estimated busy time to the disks. A
 | Draw counts from the rates | Kept. Bursts and per-minute variation differ from the request-level run of the same seed. |
 | Report and plan every 5 s | Kept as the default up to 2,500 volumes. 18 hours of 600 volumes take 128 s. |
 | One report and one plan in 60 s | Kept for larger runs. The same run takes 27 s, and the error of its energy rises from 0.5% to 1.3%. |
-| Several threads | Not built. The volumes' code is 16% of the profile, and the leader is one event loop. |
-| Sampled request-level windows | Not built. They need a loader for caches, logs and backlogs. The model therefore has no latency percentiles. |
+| Several threads | [Added later](#a-faster-step), for the volumes. The leader is one event loop. |
+| Request-level windows of the whole cluster | Not built. They need a loader for caches, logs and backlogs. [Windows of single disks](#latency-windows) need none. |
 
 ## Agreement
 
@@ -43,10 +43,10 @@ Most of the energy is the idle power of the disks that the policy keeps spinning
 - With steps of 60 s, a stalled scan counts all reads of its minute: 7,597 reads over 1 s on the hard day, against 1,833, and 549 with 5 s.
   That run fails the volume gate, which the request level passes. The shed reserve's check also failed falsely there, so long steps omit it.
 
-## Speed
+## Speed of the first version
 
-[The manual](../docs/flow-model.md#accuracy-and-speed) has the table. **Both targets are missed**: a week on 600 servers needs about four hours instead of one, and
-`provider-week` on 12 needs four minutes instead of one. The host had five runnable threads for each core. The profile on 600 servers at night, at 0.7 s a step, is flat:
+**Both targets were missed**: a week on 600 servers needed about four hours instead of one, and
+`provider-week` on 12 needed four minutes instead of one. The host had five runnable threads for each core. The profile on 600 servers at night, at 0.7 s a step, is flat:
 
 | Part | Share |
 | --- | --- |
@@ -58,6 +58,96 @@ Most of the energy is the idle power of the disks that the policy keeps spinning
 By day a step takes three times as long. On 60 servers, the top of that profile is the encoding and applying of `VolumeState`s:
 each move of a log group rewrites the state of all its volumes. A real leader pays for that too.
 The next gains are therefore in the leader: an incremental `PlanMoves`, and no new layout when only streams change.
+
+## A faster step
+
+A week has 10,080 steps, so an hour allows 0.36 s for each, or 12 µs for each volume. By day a step took 2.2 s, and over half of that went to `VolumeState`s.
+A log group replaces a member every few minutes, so 80% to 99% of the volumes stored their state in each step, with up to 53 streams and 18 runs.
+**A real cluster follows the same rule**, so it can make up to 450 commits a second (computed), each followed by a read of the leader.
+
+| Change | Where | Share of the profile before it |
+| --- | --- | --- |
+| Store a change of only the streams later, unless a draining node needs it | Model | About 50% |
+| Run the volumes in three parallel phases, with the background work between them in sequence. Each thread sums whole numbers, and each volume has its own random generator. | Model | 15% |
+| Report a quiet volume every 10 minutes; prefetch the reports that the leader applies | Model, leader | 19% at night, then 11% |
+| Poll the BMCs no more often than the leader plans; attribute causes three times a plan | Leader, simulator | 6%, then 3% |
+| A BMC poll compared the identities of all nodes | Leader | 3% |
+| Each reservation of space visited all disks | Leader | 3% |
+| A power-off decoded every state since the last one, although the reports had caused its read | Leader | 9% |
+| Any balancing move started a scan of all runs for repairs | Policy | 4% |
+| A volume's terms were searched linearly, which is quadratic in its streams | Policy | 6%, then 4% |
+| Copy reports for the policy in prefetched batches | Leader | 9%, then 5% |
+
+I timed them in batches, so these shares stand for their single gains. All runs are of 600 servers on a host with a load average of 60 to 165, once each.
+
+| Seconds of wall time for each step | Wednesday 00:00 to 07:00 | 07:00 to 13:20 |
+| --- | --- | --- |
+| Before | 0.71 | 2.13 |
+| Without the third and fourth change, on ten cores | 0.54 | 0.85 |
+| With all, and a later policy | 0.41 | 0.65 |
+
+**The hour is missed on this host.** The first two days took 32 minutes and 3.1 GiB, which makes 110 minutes for the week. The main thread computed for 0.51 s of each step, or 85 minutes a week,
+and waited for a CPU for another 0.14 s. A step on Thursday evening still took 0.55 s at a load average of 25, because the consolidation's moves keep changing layouts.
+The main thread is the limit, and its profile is flat: plans 32%, batches of moves 10%, reports 12%, directives and views 11%, meters and the timeline 12%, the model's volumes 8%.
+Each of those walks scattered memory for every volume. More cores do not help. I had no idle host and no `release` build to measure.
+
+| Not done | Why |
+| --- | --- |
+| Overlap the plan with the next step | Every decision would take effect a step later. |
+| Steps of 2 minutes | A group can fill its log in that time. |
+| Incremental plans between steps | By day most volumes change in each step, and a changed volume costs more than in a full plan. |
+
+The deferral of streams alone changed the disk energy of 6 and 12 servers by at most 0.2%. With 48 volumes and a delay of an hour it added 1.2%, because no volume of a group
+had stored its new streams. The delay now shrinks so that at least 100 volumes store in each step. On 60 servers for 10 hours, steps of 60 s with both deferrals used 0.6% more disk energy
+than steps of 5 s without them, and had 1,357 spin-ups against 1,409.
+
+## Latency windows
+
+The misses on spinning disks decide the read p99: they are a sixth to a third of the reads, and stalls are far below 1%. A window is therefore one disk's load in one step,
+drawn in proportion to its reads. It needs no cache, log or backlog. No constant was fitted for it. On the two runs that I developed it with,
+it gave 17.2 and 13.4 ms against 16.0 and 12.9 ms. These five came afterwards, on new seeds, once each:
+
+| Workload, servers, start hour + hours, seed | Request level, disk kWh | Disk error, 5 s / 60 s | Cluster error | Read p99, ms: requests / 5 s / 60 s |
+| --- | --- | --- | --- | --- |
+| `provider-week`, 9, 81 + 5, 7101 | 1.789 | **-5.1%** / -3.9% | -1.7% / 0.0% | 16.8 / 17.8 / 18.0 |
+| `provider-hard-day`, 6, 62 + 8, 7102 | 2.115 | -0.5% / -1.2% | +0.2% / -0.6% | 13.8 / 15.1 / 14.9 |
+| `late-workers`, 6, 65 + 14, 7103 | 2.784 | +2.0% / +0.6% | +1.0% / 0.0% | 14.5 / 16.5 / 16.4 |
+| `provider-week` on `nearline-7200`, 6, 63 + 6, 7105 | 1.705 | -1.0% / +1.2% | -0.8% / +0.5% | 23.9 / 27.3 / 26.5 |
+| Unlabelled `office-week`, 12, 88 + 10, 7106 | 3.634 | +4.9% / **+6.8%** | +1.9% / +3.3% | 15.5 / 17.5 / 16.5 |
+
+The p99 is within its 25%, and always too high. All five are healthy runs, whose p99 is close to a disk's service time, so they do not show that the windows find an overload.
+**Two of ten disk energies miss the 5%.** In the last row the stall budget keeps more disks spinning (1.12 against 0.81 kWh). The first row is sensitive: a change of only the
+deferrals moved its 60 s result from +1.1% to -3.9%. I did not isolate either cause.
+
+## The week on 600 servers
+
+`provider-week`, 20 racks, seed 601, steps of 60 s, with the policy of `e1bd93b0`. These are the estimates for its first two days, in mean watts of the disks; the run had not ended.
+The floor and the limit are [computed](provider-energy.md#the-limit): one packed copy that spins, and that copy without the data that can always sleep.
+
+| Cause | Wednesday | Thursday | Floor | Limit |
+| --- | --- | --- | --- | --- |
+| Reads, forecast, read load, new volumes | 13,720 | 12,250 | 14,877 | 12,050 |
+| Stall budget, idle timeouts | 1,030 | 950 | | |
+| Spent start/stop budgets | 3,040 | 6,310 | | |
+| Migration | 1,320 | 2,080 | | |
+| Shed reserve | 1,030 | 900 | 2,400 | 1,970 |
+| Reclaim and boots | 680 | 530 | | 800 |
+| Logs | 200 | 280 | | |
+| Standby on other powered servers | 130 | 470 | | |
+| **Total** | **21,150** | **23,770** | **17,277** | **14,800** |
+| Saving against 34,400 W of `always-on` | 38.5% | 30.9% | 50% | 57% |
+| Saving of the cluster | 32.5% | 22.8% | | |
+| Spinning disks; powered servers | 3,613; 406 | 4,068; 480 | 2,807; 334 | |
+| Slow reads | 0.21% | 0.20% | | |
+
+**That misses the 55% by far**, and is worse than the 47% to 49% of 12 to 48 servers. The first night ran at 16,300 W. Three things then go wrong at this size:
+
+- **Full logs boot servers in herds.** The fullest log passes 90% while the mean is 12% to 30%. It holds records of over a thousand volumes, whose second homes are everywhere:
+  453 boots in two days. Ten hours on 60 servers, with steps of 5 s or 60 s, had no such herd.
+- **The consolidation starts everywhere at once.** From Wednesday 19:00 it committed 60,000 volume records in an hour, and 155,000 in six.
+- **Both spend the start/stop budgets.** From Wednesday 18:00, about 480 servers stay powered instead of 355, and those budgets become a quarter of Thursday's energy.
+
+`f4421931` changed the schedule of the consolidation and of the catch-ups after this run had started.
 
 ## Wrong guesses
 

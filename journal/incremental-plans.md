@@ -52,6 +52,22 @@ A full plan is slower than before, because it stores the terms. At four plans a 
 What remains in an incremental plan is the passes over 7,200 disks, and four loops over contiguous tables of the volumes in `LogPlanner`.
 A deletion and every plan under a cap are full.
 
+## The allocator and the memory of the totals
+
+`plan_cost` used glibc's `malloc`, which was 13% of its profile, while the controller uses mimalloc. **Most of the gain below corrects the measurement, not the product.**
+The rest comes from keeping the totals' memory across full plans, reserving the tables of disks, and prefetching a volume's terms. The checksums of the plans are equal.
+Medians in ms of two or three alternating runs, at a load average of 70 to 100:
+
+| Read volumes | Plan | Before | Before, with mimalloc preloaded | After |
+| --- | --- | --- | --- | --- |
+| 10% | Incremental | 12.9, 8.9, 12.4 | 8.0, 5.9 | 8.3, 6.9, 5.2 |
+| 90% | Incremental | 21.3, 19.5, 21.3 | 14.9, 14.7 | 12.0, 13.6, 14.5 |
+| 10% | Full | 277, 160, 201 | 142, 91 | 122, 130, 84 |
+| 90% | Full | 244, 203, 245 | 139, 144 | 137, 139, 107 |
+
+The target of 10 ms holds for 250 changed volumes, and **is missed for 1,350**. There, replacing terms and merging their keys again takes a third of the time, and no other part over 5%.
+A copy of each volume's terms would skip the unchanged ones. I did not build it, since it would double the memory of the totals.
+
 ## The flow model
 
 **A week of 600 servers still misses its hour.** I expected the plan to be its limit, but with one plan in each step of 60 s it was 8% of the
@@ -67,4 +83,4 @@ profile, and each of those plans is full. By day most volumes change their strea
 A change of the streams now keeps the layout and the occupancy of the homes, and `ReportFilter` hashes the fields without encoding them.
 With the other changes of the leader, three hours by day on 200 servers took 162 s instead of 174 s, with their setup, in one run each. That is within the
 noise of this host. I did not repeat a week.
-The next step is a model that moves a log group without a commit for each of its volumes.
+The next step is a model that moves a log group without a commit for each of its volumes. [That is done](flow-model.md#a-faster-step).
