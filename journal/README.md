@@ -60,6 +60,7 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 
 - [Where a provider's week spends its energy](provider-energy.md)
 - [Tiers of disks and servers](tiered-placement.md)
+- [Idle servers, and the start/stop budget](idle-servers.md)
 - [A stall allowance for each volume](volume-allowance.md)
 - [Which slow reads may activate a second home](slow-reads-and-second-homes.md)
 - [The adaptive policy](power-policy.md)
