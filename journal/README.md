@@ -91,6 +91,9 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 - [Homes hold extents](homes-hold-extents.md)
 - [Thin volumes](thin-volumes.md)
 - [The target of a copy reads from the source](direct-copy.md)
+- [Several partners for a server](partners.md)
+- [Space for repairs, and rebalancing](capacity.md)
+- [Reads while a partner boots](reads-during-a-boot.md)
 - [Reclaim to a replacement home, and the revert of a repair](replacement-homes.md)
 - [Home format 3](home-format.md)
 - [Slow disks and nodes](slow-parts.md)

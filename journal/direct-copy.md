@@ -68,7 +68,9 @@ The disk at peak, seed 1, has 39 runs. Half are complete after 11.9 minutes, 90%
 | Volumes share those disks | Each manager has one copy for each disk, so a disk takes up to three at once. A run takes up to 600 s, and about 160 s alone. |
 | The tail | In the last four minutes, two volumes remain. |
 
-## What stands in the way
+## What stood in the way
+
+[Several partners](partners.md) address both.
 
 | Target | Obstacle |
 | --- | --- |

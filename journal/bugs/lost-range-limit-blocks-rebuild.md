@@ -20,3 +20,6 @@ passes.
 **Still open.** Above 65,536 ranges the rebuild waits for that trim; `tests/faults/test_open_damage_bugs.py` shows it. The state
 is one etcd value, so an unbounded list must be stored elsewhere, which was not attempted. Merging lost ranges across the writes
 between them would lose acknowledged data.
+
+A denser encoding would only move the limit. The logs can hold 8 million scattered writes of a volume, and their positions in 1 TB need at least 9 MB, against 1.5 MB for one etcd request.
+Invalid sectors on the new home are no way out either, because a disk bounds its partly valid units.
