@@ -169,3 +169,44 @@ The questions, none of which one host can answer:
 1. Do the relayed polls bring etcd to one core, and do the new takeover and the accounting of unreachable servers bring the leader failover to 5 s and the shed to 20 s?
 2. Do log groups by the manager's node lower the CPU time and the packets of a request?
 3. How long do a machine's failover and a cold start take with 600 nodes, and what is busy then?
+
+The same machines' sizes, seed and schedule, with the shed ended at second 570, a last minute at twice the load, and then a cold start. 36 cores were stolen.
+The build was `84b2e91` with `-O2`. No request failed, and no read was stale. The changes were not run one by one.
+
+| | Second run | Third run | Target |
+| --- | --- | --- | --- |
+| Elections and failovers without a fault | 0 | 0 | 0 |
+| Creations/s | 271 | 367 | 200 |
+| The machine's loss, until `status` shows every volume serving, s | Not measured | 3.1 | 3 |
+| Leader failover, s | 6.8 | 5.3, of which 3.7 load the metadata | 5 |
+| Shed, s | 80.9 | 11.9 | 20 |
+| Cold start, s | Not measured | 48 | 90 |
+| `status` with fresh reports; median and longest of 25, s | Not measured | 0.30; 0.70 | 0.3 |
+| The leader's cores, seconds 120 to 240, and MiB | 0.46; 907 | 0.44; 845 | 0.5; 512 |
+| etcd's cores in that time | 2.1 | 1.5 | 1 |
+| µs for a request in that time | 426 | **448** | 300 |
+| Read p50 and write p50, over the limit, seconds 60 to 660 | 1.5; 2.0 | 1.67; 1.90 | 1.75; 2 |
+| Their p99 from the send, and from the scheduled time | 1.9, 2.1; 20, 26 | 1.8, 1.9; 2.6, 2.5 | 2 |
+| Handovers in that time | About 6,800 | 3,928 | |
+
+| Mean, ms; seconds 120 to 240 | Total | Hop to the manager | Hop to the logs or home | Barrier, beyond the read | Disks | Overlapping writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Read | 10.0 | 5.5 | 0.2 | 1.5 | 2.6 | |
+| Write | 18.6 | 5.5 | 7.0 | | 6.4 | 0.01 |
+
+| Phase, seconds | 50% | 90% | All | What the last waited for |
+| --- | --- | --- | --- | --- |
+| Create | 41 | 73 | 82 | The leader's thread |
+| Attach and write | 3.4 | 5.2 | 7.4 | Not examined |
+| Cold start | | | 48 | About 37 s passed before the election, while etcd verified its 470 MB. All managers were assigned in the next 10 s. |
+
+Of 424 cores, nodes used 42, gateways 22 and clients 13; 208 were idle, and 5% of the disks active. The machines still wait for round trips.
+
+What stands in the way:
+
+- **Log groups by the manager's node saved no CPU time and no packets** at this load: 29 segments for a request, the tunnel's included, as before. A node handles a request
+  every 4 ms, so two rarely share a message. At twice the load, on 426 nodes, a request took 317 µs and 23 segments. On one profiled machine, half of the product's time was in the kernel,
+  a quarter in its own code and a sixth in TLS.
+- **etcd stored 1,000 keys a second in 120 proposals** around second 180, while volumes still moved to their nodes' log groups. It stayed at 1.3 to 1.8 cores afterwards. The polls are gone; the commits of the nodes are next.
+- **The leader's memory** needs [three redesigns](leader-traffic.md#the-heap).
+- **Twice the load saturates the clients, not the cluster.** 272,000 requests/s had a read p99 of 75 ms from the send, but 17 s from the scheduled time.
