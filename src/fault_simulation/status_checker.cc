@@ -70,11 +70,12 @@ void StatusChecker::CheckCopyCounts() {
 
 void StatusChecker::LowerOutdatedCounts(Leader& leader, ReportedCopies& reported) {
   const auto is_down = [&](const StreamMember& member) {
-    return reported.down_nodes.contains(member.disk.node);
+    return reported.down_nodes.contains(member.disk.node) ||
+           leader.cluster().GetDiskState(member.disk) == DiskState::kFailed;
   };
   std::set<std::pair<VolumeId, StreamId>> streams;
   for (const auto& [id, volume] : leader.cluster().volumes()) {
-    if (reported.down_nodes.empty() || reported.copy_counts.at(id) < 2) continue;
+    if (reported.copy_counts.at(id) < 2) continue;
     for (const StreamRecord& stream : context_.GetMetadata<VolumeState>(id).streams) {
       const auto is_same_pair = [&](const StreamCopies& copies) {
         return stream.IsOnPair(copies.disks);
