@@ -12,6 +12,7 @@ In that seed the other member was cut off, so no node could have recovered the v
 for a home's. Raising the timeout of every seed with slots by 57 s was rejected. The extra time now accrues only while a disk is starting, up to that of three slots.
 
 **Unreported streams.** The status check skipped a volume while it waited for fresh reports. It now requires the copies that such a stream's running members give.
+In 131002043 a member's disk had failed instead of its node. The check compared a count that `status` would have refreshed, and now refreshes it in that case too.
 
 **The last readable home (80125778, 80748770, 81330478, 1500006531).** Only `--destroyed` was allowed to take it, but
 `volume accept-loss` is documented to do so too. Accepting any home in `abandoned_homes` was rejected: that trusts the product's

@@ -11,6 +11,9 @@ constexpr size_t kServersPerPartner = 8;
 }  // namespace
 
 size_t GetPartnerCount(const ClusterModel& model) {
+  // `always-on` fills all servers at once. Only pairs leave half of them without a first home,
+  // which the shed reserve needs.
+  if (model.kind == PolicyKind::kAlwaysOn) return 1;
   // Node IDs start at 1.
   const size_t node_count = std::max<size_t>(model.nodes.size(), 1) - 1;
   return std::clamp<size_t>(node_count / kServersPerPartner, 1, model.config.policy.partner_count);
