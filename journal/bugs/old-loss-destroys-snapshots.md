@@ -6,5 +6,6 @@
 - **Fix:** `VolumeSnapshots::RewriteLostRanges` rewrites a loaded table or bitmap from memory, and zeroes unused ranges.
   A cut waits while a part of the table is lost or has no readable home.
 - **Cost:** `snapshot create` waits for the repair of such a store.
+- **Later:** A review found that the rewrite did not start in the epoch of a volume's first snapshot. It does now (`LostSlotIsZeroedByTheManagerThatCreatedTheStore`).
 - **Test:** `SnapshotFaultTest.LossInAnUnusedStoreDoesNotAffectLaterSnapshots` and
   `LostSlotFailsOnlyItsUnitAndIsZeroedOnceItIsFree`.

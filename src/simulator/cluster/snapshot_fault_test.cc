@@ -239,6 +239,18 @@ TEST_F(SnapshotFaultTest, LostSlotFailsOnlyItsUnitAndIsZeroedOnceItIsFree) {
   EXPECT_TRUE(WaitUntil([&] { return GetStored<VolumeState>(kVolume).lost_ranges.empty(); }));
 }
 
+TEST_F(SnapshotFaultTest, LostSlotIsZeroedByTheManagerThatCreatedTheStore) {
+  const Epoch epoch = GetStored<EpochRecord>(kVolume).epoch;
+  const auto has_loss = [&] { return !GetStored<VolumeState>(kVolume).lost_ranges.empty(); };
+  WriteAroundSnapshot(kFirstUnit);
+  CorruptSectors(".homes", 'a');
+  ASSERT_TRUE(HasReadError("share@old", kFirstUnit));
+  ASSERT_TRUE(WaitUntil(has_loss));
+  ASSERT_TRUE(Await(GetLeader().DeleteSnapshot({"share", "old"})));
+  EXPECT_TRUE(WaitUntil(std::not_fn(has_loss)));
+  EXPECT_EQ(GetStored<EpochRecord>(kVolume).epoch, epoch);
+}
+
 TEST_F(SnapshotFaultTest, SnapshotReadFailsWhileEveryHomeIsEmpty) {
   WriteAroundSnapshot(kFirstUnit);
   RestartWithoutFiles(".homes");
