@@ -32,6 +32,9 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 - [Fewer hops in a read](read-hops.md)
 - [CPU time and packets of a request](cpu-time-of-a-request.md)
 - [What release 0.4.0 costs without disk delays](passthrough-cost-of-0.4.0.md)
+- [Log groups that follow the manager](log-groups-by-manager.md)
+- [Overlapping writes without a wait](overlapping-writes.md)
+- [Comparison with Vitastor](comparison-with-vitastor.md)
 - [TLS batching, polling and the I/O ring](transport-batching.md)
 - [The event loop and the RPC transport](event-loop.md)
 - [Pipelined group commit](pipelined-group-commit.md)

@@ -66,3 +66,34 @@ The mixed load again includes the first reclaim pass; it was not repeated with a
 | 16 volumes, mixed | 85,897 (79,868-91,777) | 53,946 (50,625-59,925) | **0.63** |
 
 The four loads of 1 MiB had ratios of 0.94 to 1.10.
+
+## Both remaining losses came from the benchmark
+
+**Depth 1: each build had used its own load generator.** `block_load` runs on the product's event loop. The old polling rule held for a process without any RPC, so that client
+busy-polled by accident, and the new one sleeps. Packet timestamps showed about 35 µs more at the client and 10 µs more in the gateway's send, which wakes it. The nodes' hops were unchanged.
+Median µs of a cached 4 KiB read on 12 idle cores, four runs:
+
+| Servers | Old client | New client |
+| --- | --- | --- |
+| `b278678` | 74, 55, 75, 74 | 114, 103, 127, 125 |
+| New | 59, 61, 54, 63 | 97, 98, 104, 124 |
+
+The new servers are faster with either client, because they always have a local log member. The client keeps sleeping, as real ones do. Use `--baseline`, which runs one client against both binaries.
+Polling without `sched_yield` changed nothing.
+
+**The mixed load: the window.** Both builds alternate between 50,000 and 100,000 requests/s with the reclaim passes. Over 16 s, three runs gave about 68,000, 74,000 and 67,000 for `b278678`, and 69,000, 73,000 and 71,000 now.
+The first 4 s of writes are slower now, 39,000 to 49,000 against 51,000 to 68,000, and include the reclaim of the initial fill.
+
+A last comparison used one client, 2 s for each load, and 10 s for 16 volumes. The machine was disturbed: the third run of the new build lost 62 s of CPU time to its host, and the first 3 s.
+Only the second pair was quiet, and **the medians do not show that the new build is faster.**
+
+| 4 KiB, requests/s | `b278678` | New |
+| --- | --- | --- |
+| Read, depth 1 | 4,514; 4,470; 4,221 | 3,942; 5,559; 4,566 |
+| Read, depth 32 | 45,934; 56,068; 58,188 | 39,286; 74,704; 49,287 |
+| Write, depth 1 | 2,005; 2,240; 2,255 | 1,879; 2,482; 1,628 |
+| Write, depth 32 | 23,898; 23,503; 21,196 | 19,004; 25,252; 9,453 |
+| Mixed, depth 32 | 28,954; 26,583; 27,219 | 20,606; 33,305; 22,769 |
+| 16 volumes, read | 136,416; 181,002; 127,119 | 125,737; 186,856; 131,993 |
+| 16 volumes, write | 36,313; 58,468; 44,536 | 42,532; 62,507; 23,022 |
+| 16 volumes, mixed | 64,992; 99,980; 63,453 | 70,360; 88,789; 77,279 |
