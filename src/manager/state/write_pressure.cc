@@ -14,6 +14,8 @@ constexpr uint64_t kMaxExemptSize = kMiB;
 constexpr double kLogShare = 0.4;
 // The share fraction of a bulk writer is 1 at this mean fill of its logs. Fuller ones relocate.
 constexpr double kMaxBulkLogFill = 0.7;
+// A smaller backlog would make the passes too short, so the logs are read instead.
+constexpr uint64_t kMinPacedBufferSize = 128 * kMiB;
 // Pacing starts at this share fraction, and reaches level 1 at kThrottleThreshold.
 constexpr double kPacingThreshold = 0.65;
 constexpr double kPacingRange = kThrottleThreshold - kPacingThreshold;
@@ -82,7 +84,8 @@ double WritePressure::GetShareSize() const {
   double size = kLogShare * static_cast<double>(volume_.host().cluster.total_log_capacity()) / 2;
   const VolumeDirective& directive = volume_.directive();
   if (directive.is_bulk_writer && directive.log_pairs.size() < kMinWidePairCount) {
-    size = std::min<double>(size, volume_.host().memory.GetBulkBufferSize());
+    const uint64_t buffer_size = volume_.host().memory.GetBulkBufferSize();
+    if (buffer_size >= kMinPacedBufferSize) size = std::min<double>(size, buffer_size);
   }
   return std::clamp<double>(size, 1, volume_.config().max_offloaded_size);
 }
