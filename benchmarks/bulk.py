@@ -18,8 +18,7 @@ from harness.sustained_load import GIB, MIB, Load, simulate_imports, simulate_lo
 def measure_real_imports(binary: Path, _seed: int) -> Results:
     """Six clients overwrite 160 MiB each, which exceeds their scaled backlog bound.
 
-    The volumes have the size of a disk, so that their first runs lie on different disks, as the
-    later runs of any import do.
+    The volumes have the size of a disk, so that their first homes lie on different disks.
     """
     settings = {"manager.max_offloaded_size": "128M", "node.cache_size": "256M"}
     with (

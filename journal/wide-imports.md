@@ -45,6 +45,29 @@ The changes of one row were not measured separately.
 - **Four pairs as the threshold.** With a bound of 2 GiB on 24 disks, a wide writer got 90 to 100 MiB/s, less than a narrow one.
 - **Chunks written in the order of their arrival.** Several logs answer in any order, and an overwrite on one disk fell from 145 to 123 MiB/s.
 
+## Neighbours
+
+Half an hour from hour 58 of `provider-week`, 12 servers, from a cold start. The controls are the same builds without an import.
+
+| Build | Load | Read p99, ms | Write p99, ms | Volumes on target | Control |
+| --- | --- | --- | --- | --- | --- |
+| Before | `bulk-day`: 43 GB in 80 s | 16.6 | 22.6 | 96.0% | 97.8% |
+| After | The same | 16.1 | 19.3 | 97.1% | 97.5% |
+| Own logs, but homes beside busy readers | An import throughout, 411 MiB/s | 17.4 | 18.1 | 85.4% | 97.8% |
+| After: homes on disks without reads | An import throughout, 358 MiB/s | 16.5 | 20.3 | 94.2% | 97.5% |
+
+In a week of `provider-week` in the flow model (12 servers, seed 77), no volume woke for sustained writes, no home moved for them, and no gate failed.
+That run has no control, and the model reports no entries by run, so it cannot trigger the spreading of writes.
+
+## What stands in the way
+
+| Target | Measured | Obstacle |
+| --- | --- | --- |
+| 150 MiB/s a server | 136, and 143 in the last six minutes | Narrow writers keep their home disks over 95% busy, and some share one. A third of the servers take no log or manager, for the shed reserve. Imports that start together first share the core's logs and their first disks, and need ten minutes to drain that backlog. 120 servers were not run. |
+| Six real imports at 1,600 MiB/s | 223 from a cold start, against 184 before; 510 after 35 s, in one run with a larger cache | Six narrow writers allow 960. The same four cores reach 758 on `passthrough` disks. Three writers had 120 MiB/s and three had 45, probably on one shared disk: the load never leaves its first run, which cannot move. |
+| Every gate of `bulk-day` | 97.1% of the volumes on target, against 99% | The control fails too in so short a run. No whole day was run. A continuous import still costs 3 points, whose cause is not isolated; nothing limits its share of a link. |
+| Bulk readers | Not changed | Backups and scans have only the disks' fair queues. |
+
 ## Not built
 
 | Design | Why |

@@ -44,6 +44,9 @@ as many as arrived, so the queue of writes from the cap did not drain. The migra
 background priority, and copied under 6 GiB in an hour. Without a cap, no write is refused. Fix 6 does not help there, because the other
 homes are saturated too: 62,965 writes were refused by 16 minutes after the cap. Not tried: a higher priority for that migration.
 
+Such a volume's runs now [spread by their write load](../write-heavy-volumes.md), and its backlog is read back in log order. A disk then reclaims
+365 scattered writes a second, against a computed 480. The reproduction above was not repeated with that.
+
 **Failed attempts.**
 
 - Re-logging from one superseded record in two refused 63,892 writes by 7 minutes after the cap.
