@@ -89,7 +89,7 @@ I timed them in batches, so these shares stand for their single gains. All runs 
 **The hour is missed.** The first two days took 32 minutes and 3.1 GiB, which makes 110 minutes for the week. The main thread computed for 0.51 s of each step, or 85 minutes a week,
 and waited for a CPU for another 0.14 s. A step on Thursday evening still took 0.55 s at a load average of 25, because the consolidation's moves keep changing layouts.
 The main thread is the limit, and its profile is flat: plans 32%, batches of moves 10%, reports 12%, directives and views 11%, meters and the timeline 12%, the model's volumes 8%.
-Each of those walks scattered memory for every volume. More cores do not help. Neither does an idle host: at a load average near 10, a step on Friday morning took about 0.55 s.
+Each of those walks scattered memory for every volume. More cores do not help. Neither does a quieter host: at a load average of 11 to 35, a step on Friday morning took 0.59 s.
 I did not measure a `release` build.
 
 | Not done | Why |
