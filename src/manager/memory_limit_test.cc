@@ -44,6 +44,14 @@ TEST_F(MemoryLimitTest, WritesBeyondTheLimitOfTheQueueAreRefusedAndCanBeRetried)
   EXPECT_EQ(Read(kBlock), "bbbbbbbb");
 }
 
+TEST_F(MemoryLimitTest, WaitingRequestsOfAnotherVolumeDoNotBlockALongRead) {
+  Write(kBlock, 'a');
+  MemoryBudget& memory = GetManagerMemory();
+  const MemoryCharge other_requests(memory, MemoryUse::kClientRequests,
+                                    memory.GetLimit(MemoryUse::kClientRequests));
+  EXPECT_THAT(Read({0, 512 * kKiB}), testing::StartsWith("aaaaaaaa0"));
+}
+
 TEST_F(MemoryLimitTest, RecoveryWaitsUntilAnotherOneHasFreedItsMemory) {
   WriteScatteredSectors(500);
   const std::vector<StreamProgress> open_streams = GetReport().open_streams;

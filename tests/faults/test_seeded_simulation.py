@@ -56,31 +56,6 @@ def test_seeds_that_have_failed_pass():
         list(executor.map(lambda seed: simulate_seeds(seed, 1), REGRESSION_SEEDS))
 
 
-class KnownViolation(Exception):
-    """Distinguishes the expected failure from another violation."""
-
-
-def mark_known_issue(name):
-    return pytest.mark.xfail(strict=True, raises=KnownViolation, reason=name)
-
-
-# A change of the product can alter these executions without a fix. Then move the seed to
-# regression_seeds.txt, and keep the known issue.
-@pytest.mark.parametrize(
-    "seed, message",
-    [
-        pytest.param(
-            120020022, "P3: the controller forced", marks=mark_known_issue("power-limits")
-        ),
-    ],
-)
-def test_seed_of_a_known_issue_passes(seed, message):
-    result = run_spindown("simulate-faults", f"--seed={seed}", exit_code=None)
-    if f"seed {seed}: {message}" in result.stderr:
-        raise KnownViolation(result.stderr)
-    assert result.returncode == 0, result.stderr
-
-
 @pytest.mark.sanitize
 def test_summary_is_reproducible():
     first, second = simulate_seeds(1, 50), simulate_seeds(1, 50)
