@@ -14,5 +14,5 @@
 
 An emergency that every controller forgets is now declared again by [its renewal](../emergency-lease.md).
 
-Fault seed 120020022 shows a delayed reset. The leader is paused with a `ForceOff` in flight, a successor boots that server again, and the command arrives
-at the instant at which the first one resumes, 14 s later. `test_seed_of_a_known_issue_passes` is expected to fail on it.
+Fault seed 120020022 of an earlier build showed a delayed reset. The leader is paused with a `ForceOff` in flight, a successor boots that server again, and the command arrives
+at the instant at which the first one resumes, 14 s later. Later changes altered that execution, which shows no fix.
