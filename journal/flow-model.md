@@ -148,7 +148,20 @@ The floor and the limit are [computed](provider-energy.md#the-limit): one packed
 - **The consolidation starts everywhere at once.** From Wednesday 19:00 it committed 60,000 volume records in an hour, and 155,000 in six.
 - **Both spend the start/stop budgets.** From Wednesday 18:00, about 480 servers stay powered instead of 355, and those budgets become a quarter of Thursday's energy.
 
-`f4421931` changed the schedule of the consolidation and of the catch-ups after this run had started. With it, the first 13 hours save 45.7%.
+`f4421931` changed the schedule of the consolidation and of the catch-ups after this run had started. With it, the first 13 hours save 45.7%, but Wednesday only 34.7%, and
+Thursday's first 11 hours 20.4%. Spent start/stop budgets still took a quarter to a third of the energy.
+
+### The herds come from the long steps
+
+Three hours of that cluster from Wednesday 06:30, with one later build and one run each. The boots of the final reclaim are left out.
+
+| Step | Fullest log | Boots for a full log | Disk W | Of those, for spent budgets |
+| --- | --- | --- | --- | --- |
+| 60 s | 100% | 295 | 20,772 | 1,784 |
+| 10 s | 68% until the last 20 minutes, and at most 88% | 0 | 18,708 | 0 |
+
+A group replaces one member in a plan, and the model plans once in a step, which probably lets the other members overflow. **So steps of 60 s do not give a valid estimate at this size.**
+How much of the weekdays' loss remains with short steps is not known. A week with steps of 10 s takes about eight hours, so the model must plan the log groups between its steps.
 
 ## Wrong guesses
 

@@ -104,3 +104,11 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.
 - `status` can [miss a stream until its report arrives](bugs/status-misses-unreported-stream.md).
 - Failures at `2a4cb28` and `8cc32c7`, and 103046551 at `9e2bd77`, were not replayed with the fixes above. Their messages are of the same kinds.
+
+## Development builds of 0.4.0
+
+| Seeds | Failures |
+| --- | --- |
+| 70,000, from 120,000,000, 123,000,000 and 124,000,000 | 1 [lost part of a snapshot](bugs/torn-snapshot-slot.md), 1 had a [delayed power-off](bugs/power-limits.md), 2 were [faults of the checker](checker-corrections.md), and in 8 [an incremental plan differed](bugs/incremental-plan-differs.md) |
+| 6,000 from 130,000,000 | In 2 an incremental plan differed, before its fix |
+| 9,000 from 131,000,000, with thin volumes and direct reclaim | 1 was a fault of the status checker |
