@@ -161,7 +161,8 @@ Three hours of that cluster from Wednesday 06:30, with one later build and one r
 | 10 s | 68% until the last 20 minutes, and at most 88% | 0 | 18,708 | 0 |
 
 A group replaces one member in a plan, and the model plans once in a step, which probably lets the other members overflow. **So steps of 60 s do not give a valid estimate at this size.**
-How much of the weekdays' loss remains with short steps is not known. A week with steps of 10 s takes about eight hours, so the model must plan the log groups between its steps.
+From Wednesday 00:00, steps of 10 s gave 17,889 W for the first 14.5 hours, or a saving of 48%, against 19,257 W with 60 s. No server booted for a full log, and spent budgets took
+123 W instead of 1,325. That run ended before the evening and the first consolidation, so how much of the weekdays' loss remains is not known. A week with steps of 10 s takes about six hours, so the model must plan the log groups between its steps.
 
 ## Wrong guesses
 
