@@ -78,3 +78,13 @@ in the milliseconds between storing a consent and its use, the checker reports t
 At `f53639d` the whole set ran, with seeds in order until one caught the patch. None of 3,000 caught `journal-only-on-manager`, which 18 had
 at `5f38e93`. The requests that wait for a second journal, added since, store their frame on a path that the patch leaves intact.
 The patch now removes that path too, and 4 of the first 600 seeds report a broken promise, the first being 360.
+
+## Gaps that a model's reading found in 0.4.0
+
+These are open.
+
+- The extra time for slots accrues while any disk starts, also one that the volume does not need.
+- The gates skip a field that a flow report lacks, without a message.
+- Unexpected fencing is in effect detected only for `tenant0`.
+- `SuspendHomeNode` selects its damaged machine under a narrower condition than in 0.3.0.
+- `FullClusterSimulation` passes if the creation fails for lack of space, and requires no refused write.
