@@ -210,3 +210,10 @@ What stands in the way:
 - **etcd stored 1,000 keys a second in 120 proposals** around second 180, while volumes still moved to their nodes' log groups. It stayed at 1.3 to 1.8 cores afterwards. The polls are gone; the commits of the nodes are next.
 - **The leader's memory** needs [three redesigns](leader-traffic.md#the-heap).
 - **Twice the load saturates the clients, not the cluster.** 272,000 requests/s had a read p99 of 75 ms from the send, but 17 s from the scheduled time.
+
+## The headroom, second run
+
+The same 53 machines, with the code of the third run plus thin volumes and wide imports, optimized at link time. The questions:
+
+1. Do the three changes after the first run of this size remove its failovers without a fault, its stalled shed and its slow leader failover?
+2. Which thread is busy in the phases that still miss their targets, the first snapshots and the cold start included?
