@@ -36,10 +36,10 @@ package: build
 docs: build
 	$(INSTALL) analysis
 	$(PYTHON) scripts/check_schema.py --update src/schema.txt
-	build/release/spindown manual commands > docs/cli.md
-	build/release/spindown manual settings > docs/settings.md
+	build/release/spindown manual commands > docs/reference/cli.md
+	build/release/spindown manual settings > docs/reference/settings.md
 
-# BENCHMARK is a module of benchmarks/ with its options; see docs/performance.md.
+# BENCHMARK is a module of benchmarks/ with its options; see docs/evaluation/performance.md.
 BENCHMARK ?= throughput
 benchmark:
 	$(INSTALL) build run benchmark

@@ -1,1 +1,1 @@
-"""Benchmarks of real clusters; see docs/performance.md."""
+"""Benchmarks of real clusters; see docs/evaluation/performance.md."""

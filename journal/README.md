@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision: the problem, the options with their measurements, and what failed. It describes the code of its time;
-the [manual](../README.md#documentation) describes the current code. [`bugs/`](bugs/) has the cause of each bug, and the README lists the [open ones](../README.md#known-issues).
+the [manual](../README.md#documentation) describes the current code. [`bugs/`](bugs/) has the cause of each fixed bug, and [`bugs/open/`](bugs/open/) that of each [known issue](../README.md#known-issues).
 
 ## Scale
 

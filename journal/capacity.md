@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing kept the space for a repair: at 95% a server's repair just fitted, and above that it did not. A rack that was added at 90% got no data in 24 hours.
-Its space was mostly unusable, because every run also needs space in another rack. [The manual](../docs/placement.md#space-for-repairs) has the rules.
+Its space was mostly unusable, because every run also needs space in another rack. [The manual](../docs/design/placement.md#space-for-repairs) has the rules.
 
 ## The reserve
 

@@ -1,7 +1,7 @@
 # Review of the batched control plane and of trims without a record
 
 A model that had not written these changes reviewed them in about 25 minutes, on four shared cores of a host with a load of 75 to 130.
-It checked the promises P1 to P4 of `docs/guarantees.md`. It found no lost write and no stale read.
+It checked the promises P1 to P4 of `docs/concepts.md`. It found no lost write and no stale read.
 
 ## Findings
 

@@ -19,7 +19,7 @@ scheduler alone (model time, `sas-10k`, 100 requests of 1,024 random 4 KiB piece
 
 One background piece can take a full seek and a rotation, 14 ms, which is most of the read target. So
 background work yields after its seek and during its rotational delay. This is an assumption about the
-driver that favours the result; `docs/disks.md` states it.
+driver that favours the result; `docs/design/disks.md` states it.
 
 The scheduler reads no clock. Sleeping for each service time in turn would add timer lateness to the
 platter's angle, and a queued sequential transfer would then miss its sector in real processes but not in

@@ -3,13 +3,13 @@
 These were measured on the disk model of 0.1.0, which gave checksum I/O and the spin-ups of a boot away; see
 [the device layer](device-layer.md). They are the baseline for the same runs on the strict model.
 
-Every figure is from [the simulator](../docs/simulator.md): virtual time, one cluster, every read checked. Unless
+Every figure is from [the simulator](../docs/evaluation/simulator.md): virtual time, one cluster, every read checked. Unless
 stated, disks are `sas-10k`, settings are the defaults and the commit is `504fc98`. No run had a stale or
-failed read, a lost or refused write, or an unsafe power-off. [Replay on real processes](../docs/workloads.md) agrees on
+failed read, a lost or refused write, or an unsafe power-off. [Replay on real processes](../docs/evaluation/workloads.md) agrees on
 energy, and its read p99 is 1 to 3.3 ms higher.
 
 A saving is relative to `always-on` on the same requests, and includes spin-ups and the final reclaim.
-It counts only if [every gate](../docs/simulator.md#gates) holds. The gate for the shed reserve allows it to be
+It counts only if [every gate](../docs/evaluation/simulator.md#gates) holds. The gate for the shed reserve allows it to be
 missing in 0.1% of the samples. An idle volume counts as sleeping even if the stall budget keeps some of its
 disks spinning, or all of them before its first read, so the reserve may hold its last powered home. Counting
 such volumes as awake failed 10% of the samples of a 62-hour run.
@@ -132,7 +132,7 @@ every server on for 10 minutes. The slices are too short for a limit on daily st
 | 01:00 to 03:00 | 67.6 | 78.0 | 13.2 | 22.7 | 0 of 8 | `max_disk_cycles_per_day` |
 | 10:00 to 10:30 | 41.5 | 56.1 | 16.1 | 25.0 | 0 of 2 | `max_disk_cycles_per_day` |
 
-[Scale](../docs/scale.md) has the latency of 600 real nodes.
+[Scale](../docs/evaluation/scale.md) has the latency of 600 real nodes.
 
 ## Morning surge
 
@@ -157,7 +157,7 @@ slices above, these runs fail the start/stop gate, and seed 202 also exceeds a w
 They were written without knowledge of the policy, and it was not tuned on them. 96 hours on 24 servers,
 seed 301. The first two baselines are from `1450916`.
 
-| [Workload](../docs/workloads.md) | Disk saving, % | Read p99, ms | Violated windows | Under `always-on` | Failed gates |
+| [Workload](../docs/evaluation/workloads.md) | Disk saving, % | Read p99, ms | Violated windows | Under `always-on` | Failed gates |
 | --- | --- | --- | --- | --- | --- |
 | `night-pollers` | 61.1 | 15.1 | 0 of 384 | 0 | None |
 | `moving-hot-set` | 60.0 | 15.5 | 1 of 384 | 0 | None |

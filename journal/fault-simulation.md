@@ -72,7 +72,7 @@ These edits relaxed a check. [test-review.md](test-review.md) has a second revie
   power-off. It now sees every plan during a drain. It exempts the damaged machine and counts its homes as
   present, because their loss can be discovered milliseconds before the power-off.
 - A recovery whose open pair has a failed disk and a restarted partner waits for `disk replace`. I first
-  reported that as a hang. It is the operator case of `docs/guarantees.md`
+  reported that as a hang. It is the operator case of `docs/concepts.md`
   (a member never returns), so the simulated
   operator acts on exactly that condition, checked every 3 minutes.
 - Caps and drains of the fault phase could commit after the operator's restore and block convergence. The

@@ -4,7 +4,7 @@
 
 At `b278678` the leader planned, placed and answered the API on the loop that renews its term. A plan cost 18 µs for each volume, and a
 standby takes over after 1 s of silence, so from 8,130 volumes leaders deposed each other. One mutex serialized all volume operations.
-A new leader regrouped the logs of every volume. [The manual](../docs/leader.md) describes the result.
+A new leader regrouped the logs of every volume. [The manual](../docs/design/leader.md) describes the result.
 
 All figures are from one host of 32 cores with a load average of 100 to 200. Real processes shared four of its cores with each other
 and with compilers, so the leader waited for a core 40% of the time during the bursts. They are single runs unless a count is given.

@@ -58,4 +58,4 @@ that more likely is unknown. Nothing here was run with 30,000 volumes.
 ## Paused nodes get no reset
 
 A check of the promises saw no `node_reset` for paused nodes. That is intended: `BootSequencer::IsProcessLost` requires a refused connection or a BMC's report that
-no process runs, because [a silent node may still serve](../docs/power-control.md).
+no process runs, because [a silent node may still serve](../docs/design/power-control.md).

@@ -29,7 +29,7 @@ volumes whenever one has changed.
 | A volume that opened a stream polled every 2 ms, and one whose barrier waited for etcd every 12 ms. That was a fifth of the nodes' CPU time in a burst. | A notification, and a backoff | Measured only with the next two |
 | Each overdue volume reread its epoch | Above 32 of them, one poll of a key that counts the writes of each page. The poll every 2 s uses it too. | 6 keys instead of 123 in a poll without changes |
 | Handshakes share their batches, so all of them end late | The timeout counts from the end of the burst | No client refused, in 45 s, or 79 s after a cold start |
-| Each written volume committed every 20 to 60 s | [Postponement](../docs/protocol.md#reclaim-and-truncation) | etcd 0.50 to 0.53 cores before, 0.31 to 0.48 after, each without the first period. This load writes too rarely to show more. |
+| Each written volume committed every 20 to 60 s | [Postponement](../docs/design/protocol.md#reclaim-and-truncation) | etcd 0.50 to 0.53 cores before, 0.31 to 0.48 after, each without the first period. This load writes too rarely to show more. |
 
 ## Options that were rejected
 

@@ -15,7 +15,7 @@ The order within an epoch is easy. The hard case is a failover: the next manager
 | Store write IDs in log records | Not built: a format change, and a table that must survive truncation. |
 | Merge the waiting writes of a range | Not built: it still takes two round trips, and does not help partial overlaps. |
 | A request lists the IDs that it follows | Replaced by one flag that means all lower IDs. They have normally arrived, and the manager's check is a cursor. |
-| The next epoch gets only the sectors that no successor overlaps | Chosen. [The protocol](../docs/protocol.md#overlapping-writes) has the invariants. |
+| The next epoch gets only the sectors that no successor overlaps | Chosen. [The protocol](../docs/design/protocol.md#overlapping-writes) has the invariants. |
 
 The fault simulation sends a successor in 99% of its seeds, and omits sectors in 57%. **500 seeds did not catch the mutation**, probably because the resent writes commit together.
 A unit test does, and so did [readers on real processes](review-of-overlapping-writes-and-relayed-reads.md).

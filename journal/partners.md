@@ -3,7 +3,7 @@
 ## Problem
 
 All other copies of a server were on one partner, whose link bounded the repair: 160 minutes, against a target of 60. The repair of a disk went to seven disks of one server, and took
-15 to 21 minutes. More partners cost boots, partly filled servers, and disk pairs that can lose data. [The manual](../docs/placement.md#partners) has the rules.
+15 to 21 minutes. More partners cost boots, partly filled servers, and disk pairs that can lose data. [The manual](../docs/design/placement.md#partners) has the rules.
 
 ## Options
 

@@ -98,7 +98,7 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 
 ## Open failures
 
-- Several seeds [miss a deadline](bugs/seeds-miss-deadlines.md).
+- Several seeds [miss a deadline](bugs/open/seeds-miss-deadlines.md).
 - A recovery that stalls for a minute can still [store a provisional loss](bugs/false-loss-during-recovery.md), which the
   metadata checker rejects. No seed has shown that yet.
 - Seed 63200787, at a commit that is not recorded, did not converge. No fix is confirmed.
@@ -109,6 +109,6 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 
 | Seeds | Failures |
 | --- | --- |
-| 70,000, from 120,000,000, 123,000,000 and 124,000,000 | 1 [lost part of a snapshot](bugs/torn-snapshot-slot.md), 1 had a [delayed power-off](bugs/power-limits.md), 2 were [faults of the checker](checker-corrections.md), and in 8 [an incremental plan differed](bugs/incremental-plan-differs.md) |
+| 70,000, from 120,000,000, 123,000,000 and 124,000,000 | 1 [lost part of a snapshot](bugs/torn-snapshot-slot.md), 1 had a [delayed power-off](bugs/open/power-limits.md), 2 were [faults of the checker](checker-corrections.md), and in 8 [an incremental plan differed](bugs/incremental-plan-differs.md) |
 | 6,000 from 130,000,000 | In 2 an incremental plan differed, before its fix |
 | 9,000 from 131,000,000, with thin volumes and direct reclaim | 1 was a fault of the status checker |

@@ -16,7 +16,7 @@ replace the reasons for which `policy.colocate_managers` was off:
 | A local `passthrough` home lost 27% at depth 32, because it shares the manager's thread | Only rotating disks attract managers, and a server takes about 8,000 reads/s |
 | Each burst at night would cause two handovers | Only a volume that is awake for another reason moves out of the core. It stays while its server is busy. |
 
-**The gateway runs the barrier beside the read.** `docs/protocol.md` has the invariants. A lease would also remove the
+**The gateway runs the barrier beside the read.** `docs/design/protocol.md` has the invariants. A lease would also remove the
 messages, but needs a bound on clocks. The gateway does not report a broken link to a logger: that would move a manager
 although no read fails.
 

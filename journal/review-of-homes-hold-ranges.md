@@ -1,6 +1,6 @@
 # Review of "Homes hold ranges"
 
-A model that did not write commit `39208dec` read it against the six invariants in `docs/protocol.md`, ran it on real processes, and
+A model that did not write commit `39208dec` read it against the six invariants in `docs/design/protocol.md`, ran it on real processes, and
 checked the tests that it changed. The review took 30 minutes on a saturated host. It found three hangs. No client lost data or read a stale sector.
 
 ## Findings
@@ -12,7 +12,7 @@ checked the tests that it changed. The review took 30 minutes on a saturated hos
 | 3 | **Writes fail after a repair's target fails.** The leader replaces a failed node before the repair delay only if it has pending data. A target has none if the writes miss its ranges, yet the first failed home can release nothing without it. The logs filled, and writes failed with `ENOSPC` for the whole delay. A replacement of the earlier protocol had every write pending. | Real processes. Four earlier runs of the same script passed, probably because a random write hit a range of the target. | Fixed: a node with an unfinished copy also counts as pinning the logs of a volume with logged data. That can replace the failed target of a migration early too. `NodeServiceTest.FailedTargetWithoutPendingDataIsReplacedEarlyIfTheLogsFill` fails without the fix. On real processes, with writes that miss the target, a write got no reply in 30 s before the fix, and all completed after it. |
 | 4 | **A home given up without its consent.** In an accepted loss of log records, any partial home with a high enough watermark counted as having all writes of an outdated home. | Reading | Fixed by the author in "Require consent for an outdated home that partial homes do not cover". |
 | 5 | Four guards could be broken without a failing unit test; see [the tests](#changed-tests). | Mutations | Each has a test now. |
-| 6 | `docs/guarantees.md` still said that a snapshot pins the logs until the repair ends. | Reading | Corrected. Its figures for small logs were not measured again. |
+| 6 | `docs/concepts.md` still said that a snapshot pins the logs until the repair ends. | Reading | Corrected. Its figures for small logs were not measured again. |
 | 7 | **Slow repair, open.** After one transient failure, the best returned home is not tried for 2 minutes. The manager meanwhile fills another returned home, and abandons that copy when the 2 minutes end. | Real processes, with three returned homes and copies at 1 MiB/s. That run had not restored both copies within its timeout of 120 s. | Not fixed. It costs up to 2 minutes for each such failure. |
 
 ## Cases checked by reading

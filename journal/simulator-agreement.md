@@ -1,7 +1,7 @@
 # Agreement between `replay` and `simulate`
 
 The simulator's figures count only if ten minutes of load on real processes give the same disk energy
-within 5% and read p99 within 25%. docs/workloads.md has the current runs. Five earlier
+within 5% and read p99 within 25%. docs/evaluation/workloads.md has the current runs. Five earlier
 ones on dedicated machines met both too, with a read p99 gap of up to 22.7%. Energy agreed within 2.6% in
 every ten-minute run. These were the gaps in latency.
 
@@ -41,7 +41,7 @@ leaves spreading no target.
 
 Its first run, at 348a597, agreed within 0.6% in disk energy and 6.5% in read p99 (22.2 ms real, 20.8 ms
 simulated). It also showed the planner powering off a reserve server in the second in which it booted two
-others, and booting it again 7 s later. The run in docs/workloads.md follows that fix.
+others, and booting it again 7 s later. The run in docs/evaluation/workloads.md follows that fix.
 
 ## The start of a night run
 

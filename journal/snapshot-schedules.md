@@ -3,7 +3,7 @@
 ## Problem
 
 A daily snapshot of each of 30,000 volumes needed a script, which had to pace itself, survive leader changes, and know which snapshots it
-may delete. [The manual](../docs/snapshots.md#schedules) describes the result.
+may delete. [The manual](../docs/guides/snapshots.md#schedules) describes the result.
 
 ## Options
 
@@ -28,5 +28,5 @@ minute, was a real one. It is now 5 s.
 
 ## Results
 
-[Scale](../docs/scale.md#load-on-etcd) has the rate of first snapshots. The fault seeds run no schedule. Tests on virtual time replace the
+[Scale](../docs/evaluation/scale.md#load-on-etcd) has the rate of first snapshots. The fault seeds run no schedule. Tests on virtual time replace the
 leader at twelve instants of a burst of cuts, and cut the power for several slots.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The command gave up every snapshot of the volume, and only `docs/snapshots.md` said so. A model reviewer showed it on real processes:
+The command gave up every snapshot of the volume, and only `docs/guides/snapshots.md` said so. A model reviewer showed it on real processes:
 after a restore without the journals of both loggers, both logs were intact and no write was lost, but the snapshot returned `EIO`.
 A snapshot is also what an operator needs most after a loss, because the volume itself may then be inconsistent.
 

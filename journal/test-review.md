@@ -37,7 +37,7 @@ To measure what each exemption hides, the stricter checks were put back at `d2ee
 Two checks were added as a result: open streams span at most two epochs, and no stream names a node that
 powers off, including the damaged one.
 
-Two limits of the fault mix match limits of the product, which docs/guarantees.md states: files are zeroed
+Two limits of the fault mix match limits of the product, which docs/concepts.md states: files are zeroed
 only once in a seed, and no fault rolls back data sectors without their home table. The drawn repair delay
 never has its default of 15 minutes.
 

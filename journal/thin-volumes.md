@@ -18,7 +18,7 @@ come before the log, while the homes may be asleep or powered off.
 | A run's weight in placement | A disk is full when its reservations and a margin reach its capacity, or its runs reach the ratio | Counting only reservations puts many empty terabytes on one disk. Counting each run as the larger of its reservation and its length divided by the ratio overstates a disk with full and empty runs: by half at a ratio of 2, so repairs would not fit. |
 
 The accounting is not part of P1 or P2. If it errs, a reclaim fails and its records stay logged. That permits the exceptions in
-`docs/protocol.md`, such as a revert that does not wait for a reservation.
+`docs/design/protocol.md`, such as a revert that does not wait for a reservation.
 
 `policy.overcommit_ratio` is 1 by default, because thin volumes add two ways to fail: a full cluster refuses writes, and a growing volume needs the leader.
 

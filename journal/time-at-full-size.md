@@ -92,7 +92,7 @@ avoidance of slow nodes is stable on machines with uneven stolen time. None of t
 
 The same machines' sizes, seed and schedule, with those changes, the new event loop, fewer log groups, held ranges and the avoidance of slow nodes.
 The build was `-O2` without link-time optimization. The network was somewhat better, and 65 cores were stolen. The changes were not run one by one.
-[`docs/scale.md`](../docs/scale.md) has the table of the requests.
+[`docs/evaluation/scale.md`](../docs/evaluation/scale.md) has the table of the requests.
 
 | | First run | Second run | Target |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Wide imports
 
-Figures are from virtual time with `sas-10k` disks and three racks, one run of seed 1 each unless stated. `docs/performance.md` has the final ones.
+Figures are from virtual time with `sas-10k` disks and three racks, one run of seed 1 each unless stated. `docs/evaluation/performance.md` has the final ones.
 
 ## Problem
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Builds build/profile-guided/spindown, which is optimized for long simulations and gives the same
-# results as the release build; see docs/simulator.md. MARCH selects another processor than this
-# machine's. Arguments are passed to cmake. Do not strip the result.
+# results as the release build; see docs/evaluation/simulator.md. MARCH selects another processor
+# than this machine's. Arguments are passed to cmake. Do not strip the result.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

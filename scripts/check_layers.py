@@ -1,11 +1,11 @@
-"""Rejects an include against the layer order that docs/architecture.md lists."""
+"""Rejects an include against the layer order that docs/design/architecture.md lists."""
 
 import re
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-ARCHITECTURE_PATH = Path(__file__).parent.parent / "docs" / "architecture.md"
+ARCHITECTURE_PATH = Path(__file__).parent.parent / "docs" / "design" / "architecture.md"
 # Tests may assemble the component under test from any layer.
 TEST_PATH_PATTERN = re.compile(r"_test\.cc$|fixture\.h$|/testing/")
 
@@ -23,7 +23,7 @@ def read_layer_indexes() -> dict[str, int]:
 def find_violations(path: Path, layer_indexes: dict[str, int]) -> Iterator[str]:
     directory = path.parts[1]
     if directory not in layer_indexes:
-        yield f"{path}: docs/architecture.md does not list src/{directory}/"
+        yield f"{path}: docs/design/architecture.md does not list src/{directory}/"
         return
     for included in sorted(set(re.findall(r'#include "(\w+)/', path.read_text())) - {directory}):
         if layer_indexes.get(included, -1) >= layer_indexes[directory]:

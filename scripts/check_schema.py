@@ -1,4 +1,4 @@
-"""Compares the encoded structs with their checked dump. See docs/formats/encoding.md."""
+"""Compares the encoded structs with their checked dump. See docs/design/formats/encoding.md."""
 
 import argparse
 import re

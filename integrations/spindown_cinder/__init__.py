@@ -1,1 +1,1 @@
-"""The OpenStack Cinder volume driver; see docs/cinder.md."""
+"""The OpenStack Cinder volume driver; see docs/guides/cinder.md."""

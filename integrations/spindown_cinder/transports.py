@@ -92,7 +92,7 @@ class ExportOptions:
 
 
 class KernelTransport(Transport):
-    """The consumer connects to an NVMe/TCP or iSCSI target of this host; see docs/exports.md."""
+    """Attaches through an NVMe/TCP or iSCSI target of this host; see docs/guides/exports.md."""
 
     def __init__(
         self, api: ApiClient, run_spindown: Callable[..., str], options: ExportOptions

@@ -12,7 +12,7 @@ frees, which needs the preservation.
 
 **Fix.** While no home takes reclaim, pending units may reach 1/8 of all logs. If their preservation fills the logs, the
 clients' records are re-logged from the tail, so that the store's reclaimed records can be truncated; see
-`docs/protocol.md`. A write to preserved or already overwritten units no longer waits. The volumes of a node share the
+`docs/design/protocol.md`. A write to preserved or already overwritten units no longer waits. The volumes of a node share the
 relocation reserve, because 12 volumes with 1/32 each deadlocked four logs of 2 GiB in the new test.
 
 **Rejected or failed.** With the large bound also beside spinning homes, a 64 MiB write to 16 MiB logs timed out,

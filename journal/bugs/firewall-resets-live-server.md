@@ -7,7 +7,7 @@
 **Cause.** Linux reports ICMP "port unreachable" as `ECONNREFUSED`, which counted as proof that the process is gone.
 
 **Fix.** `ConnectTcp` reads the socket's error queue, and reports such a rejection as an unreachable host. A rule that
-answers with a TCP reset [remains a limit](power-limits.md).
+answers with a TCP reset [remains a limit](open/power-limits.md).
 
 **Cost.** Two system calls for each connection.
 

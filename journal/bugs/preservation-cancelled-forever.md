@@ -6,7 +6,7 @@
 reclaimed thousands of records of its snapshot store.
 
 **Cause.** A logged batch filled the logs by itself, and was cancelled after 1 s without a commit. Reclaim then freed the logs.
-The choice of a [direct preservation](../../docs/protocol.md#direct-preservation) depended only on their current fill, so the next
+The choice of a [direct preservation](../../docs/design/protocol.md#direct-preservation) depended only on their current fill, so the next
 attempt was logged too.
 
 **Fix.** After two cancellations without a stored batch, the next batch is direct. One cancellation is not enough, because an

@@ -31,7 +31,7 @@ its poll interval, also after a success. Meanwhile the node knew of the second d
 **Symptom.** Two copies of a logged sector while one of its loggers is down.
 
 **Cause.** Messages were being lost. The manager opened a stream at 3.777 s, and no report of it had arrived when the leader declared one
-member failed at 4.046 s. The checker read the cached count, which [may miss such a stream](../../docs/guarantees.md). `status` requests reports first.
+member failed at 4.046 s. The checker read the cached count, which [may miss such a stream](../../docs/concepts.md). `status` requests reports first.
 
 | Option | Result |
 | --- | --- |

@@ -11,7 +11,7 @@
   because the other one has not seen it. Exempting a connection that has read first was rejected: a proxy can delay the
   read and the write together.
 - **Cost:** A migration without TLS, or with one common name, needs `reconnect-delay`. A client that reconnects while
-  its old writing connection is still listed is closed once more if [a delayed write](reconnected-client-closed.md)
+  its old writing connection is still listed is closed once more if [a delayed write](open/reconnected-client-closed.md)
   precedes its first write; [a failover alone](sole-client-closed-after-failover.md) no longer does that. Gateways of
   `d4f34c0` are unprotected until they are upgraded.
 - **Test:** `NewerConnectionTest` with the default setting, three `ClusterConnectionTest`s, and

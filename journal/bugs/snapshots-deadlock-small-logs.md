@@ -8,7 +8,7 @@ never reclaimed. Seed 2529 of the fault simulation at `237896e` ended in the sam
 **Cause.** A reclaim needs the old units preserved, and a preservation needed log space. The pending units of all volumes can
 need more than the relocation reserves hold, and re-logging and sent writes use those too.
 
-**Fix.** From 94% log fill the preservation is [direct](../../docs/protocol.md#direct-preservation): it writes the slots to all homes of
+**Fix.** From 94% log fill the preservation is [direct](../../docs/design/protocol.md#direct-preservation): it writes the slots to all homes of
 the store, and their entries to the `VolumeState`. A logged batch that every log refuses is cancelled, and repeated that way.
 
 **Rejected or failed.** A wait of 5 s before the use of the last log space made seed 2529 converge only if it applied early, and is removed.

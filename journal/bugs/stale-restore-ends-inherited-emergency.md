@@ -15,6 +15,6 @@ changed only the senders produced no copy at all.
 **Cost.** One more field in `ProbeLeaderResponse`, which earlier releases ignore.
 
 **Limits.** The leader, the standby and the successor all need the fix. A restore that the successor admits before
-[a late copy](power-limits.md) arrives still supersedes it.
+[a late copy](open/power-limits.md) arrives still supersedes it.
 
 **Test.** `UnsavedOrderTest`. All six cases fail without the fix.

@@ -59,7 +59,7 @@ another client for the restore. A snapshot's reader could reconnect to a later s
   without that flag needs no fence. This replaces the exemption of restores, and is exact.
 - A snapshot's printed URI has a token. Its bare name still opens the current snapshot.
 
-**Limits.** They concern only bare names, and `docs/nbd.md` states them: a close by a proxy looks like one by the client, a
+**Limits.** They concern only bare names, and `docs/reference/nbd.md` states them: a close by a proxy looks like one by the client, a
 later writer can be another client, and a restore of the metadata forgets the connections.
 
 **Test.** `tests/nbd/test_recreated_volumes.py`, `IncompleteRestoreTest`, and the `ClusterConnectionTest` cases for deletions and

@@ -8,7 +8,7 @@
 | --- | --- |
 | 54.0 | Unit 11 is preserved in the slot at store offset 147,456, for a cut at version 2.595 whose hold has expired |
 | 55.2 | The repeated cut becomes the snapshot `cut4`. No write has been issued meanwhile, so it has version 2.595 too. |
-| 58.27 | The manager takes that slot as free, and a [direct preservation](../../docs/protocol.md#direct-preservation) starts to write unit 2 of version 2.595 into it, on n03 |
+| 58.27 | The manager takes that slot as free, and a [direct preservation](../../docs/design/protocol.md#direct-preservation) starts to write unit 2 of version 2.595 into it, on n03 |
 | 58.41 | n03, which also runs the manager, loses power before that write completes |
 | 58.69 | The next manager recovers. Its next direct write takes another slot. |
 | 74.9 | n02, which has the other home, returns with empty disks |

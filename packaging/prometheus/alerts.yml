@@ -1,4 +1,4 @@
-# Alert rules for the metrics of the controllers. docs/monitoring.md gives the response to each.
+# Alert rules for the controllers' metrics. docs/reference/metrics.md gives the response to each.
 groups:
   - name: spindown
     rules:

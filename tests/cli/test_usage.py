@@ -81,7 +81,7 @@ def test_credential_name_with_path_separator_is_rejected(tmp_path):
 @pytest.mark.parametrize("page, path", [("commands", "cli.md"), ("settings", "settings.md")])
 def test_generated_documentation_is_current(page, path):
     expected = run_spindown("manual", page).stdout
-    assert (REPOSITORY_ROOT / "docs" / path).read_text() == expected, "run `make docs`"
+    assert (REPOSITORY_ROOT / "docs/reference" / path).read_text() == expected, "run `make docs`"
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""An etcd with its own certificate authority, configured as docs/deployment.md describes."""
+"""An etcd with its own certificate authority, configured as docs/guides/deployment.md describes."""
 
 import os
 import shutil
@@ -29,7 +29,7 @@ def etcd_credentials(deployment, tmp_path):
 
 
 def start_external_etcd(deployment, credentials, overrides=()):
-    (documented_settings,) = read_code_blocks("deployment.md", "An existing etcd")
+    (documented_settings,) = read_code_blocks("guides/deployment.md", "An existing etcd")
     security = {
         "cert-file": str(credentials / "client-cert.pem"),
         "key-file": str(credentials / "client-key.pem"),

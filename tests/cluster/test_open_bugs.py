@@ -12,7 +12,7 @@ class PromiseViolation(Exception):
 
 
 def mark_open_bug(name):
-    """Return the xfail mark for the bug in journal/bugs/NAME.md."""
+    """Return the xfail mark for the bug in journal/bugs/open/NAME.md."""
     return pytest.mark.xfail(strict=True, raises=PromiseViolation, reason=name)
 
 

@@ -9,9 +9,9 @@ from harness.deployment import HOSTS
 from harness.documentation import read_code_blocks
 from harness.waiting import wait_until
 
-SHED_SCRIPT, END_SHED_SCRIPT = read_code_blocks("operations.md", "Solar controller")
-UPS_SCRIPT = read_code_blocks("operations.md", "UPS")[0]
-(HTTP_SHED_SCRIPT,) = read_code_blocks("api.md", "HTTP API")
+SHED_SCRIPT, END_SHED_SCRIPT = read_code_blocks("guides/maintenance.md", "Solar controller")
+UPS_SCRIPT = read_code_blocks("guides/maintenance.md", "UPS")[0]
+(HTTP_SHED_SCRIPT,) = read_code_blocks("reference/api.md", "HTTP API")
 
 
 @pytest.fixture

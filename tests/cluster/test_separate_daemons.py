@@ -1,4 +1,4 @@
-"""The procedures of docs/deployment.md, with one loopback address for each host."""
+"""The procedures of docs/guides/deployment.md, with one loopback address for each host."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Checks docs/openapi.yaml, as the controller serves it, against the controller's behaviour."""
+"""Checks docs/reference/openapi.yaml, as the controller serves it, against its behaviour."""
 
 import json
 

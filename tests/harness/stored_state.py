@@ -1,7 +1,7 @@
 """Reads the VolumeState records of a cluster directory from its nodes' metadata journals.
 
-The formats are in docs/formats/metadata-snapshot.md and docs/formats/encoding.md. The field numbers
-are those of src/metadata/schema.h.
+The formats are in docs/design/formats/metadata-snapshot.md and docs/design/formats/encoding.md.
+The field numbers are those of src/metadata/schema.h.
 """
 
 import io

@@ -14,7 +14,7 @@ NEW_DATA = b"n" * 512
 @pytest.mark.xfail(
     strict=True,
     raises=nbd.Error,
-    reason="an abandoned write counts as a resend; see journal/bugs/reconnected-client-closed.md",
+    reason="an abandoned write counts as a resend: journal/bugs/open/reconnected-client-closed.md",
 )
 def test_first_write_succeeds_after_a_delayed_write_of_the_closed_connection(shared_cluster):
     shared_cluster.create_volume("reconnected")

@@ -8,7 +8,7 @@ spindown_add_module(controller_api
                     TEST_DEPENDS spindown_controller_testing)
 
 # Writes each static file as a string literal, which static_files.cc includes.
-foreach(path IN ITEMS docs/openapi.yaml web/index.html web/dashboard.css web/dashboard.js
+foreach(path IN ITEMS docs/reference/openapi.yaml web/index.html web/dashboard.css web/dashboard.js
                       web/api.js web/display.js web/energy.js web/latency.js web/overview.js
                       web/volumes.js)
   cmake_path(GET path FILENAME name)

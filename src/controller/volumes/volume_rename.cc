@@ -1,4 +1,4 @@
-// The part of the VolumeService that renames a volume; see "Reused names" in docs/nbd.md.
+// The part of the VolumeService that renames a volume; see "Reused names" in docs/reference/nbd.md.
 
 #include <algorithm>
 #include <utility>

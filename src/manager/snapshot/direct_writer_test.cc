@@ -350,7 +350,7 @@ TEST_F(DirectWriterTest, EntryOfAnAbandonedCutDoesNotServeALaterSnapshot) {
   ExpectSnapshot();
 }
 
-// Expected to fail; see journal/bugs/recovery-cannot-preserve-units.md.
+// Expected to fail; see journal/bugs/open/recovery-cannot-preserve-units.md.
 TEST_F(DirectWriterTest, RecoveryOfATableRecordCompletesWithFullLogs) {
   OverwriteUnitsWhileHomesAreOff();
   for (int index = 0; index < 512; ++index) Write({0, 32 * kKiB}, 'N');

@@ -44,7 +44,7 @@ TEST_F(SnapshotStoreTest, TableIsIndexedInTimeSlices) {
   EXPECT_LT(max_growth_size, table_size / 16);
 }
 
-// Expected to fail; see journal/bugs/snapshot-tables-exceed-memory.md.
+// Expected to fail; see journal/bugs/open/snapshot-tables-exceed-memory.md.
 TEST_F(SnapshotStoreTest, LoadStaysWithinTheMemorySize) {
   const uint64_t table_size = GetTableMemorySize();
   FailOver();

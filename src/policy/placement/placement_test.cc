@@ -300,7 +300,7 @@ TEST_F(PlacementTest, TinyDiskDoesNotExhaustTheHomeListsOfTheOthers) {
   EXPECT_TRUE(MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kHomeCapacity / 10 * 9}));
 }
 
-// Expected failure: journal/bugs/mixed-disk-sizes.md.
+// Expected failure: journal/bugs/open/mixed-disk-sizes.md.
 TEST_F(PlacementTest, RunFitsTheSmallestDisk) {
   constexpr uint64_t kTinyCapacity = 32 * kMiB;
   StartCluster(3, 1);

@@ -1,4 +1,4 @@
-// Network partitions of a whole site on virtual time; see docs/availability.md.
+// Network partitions of a whole site on virtual time; see docs/evaluation/availability.md.
 
 #include "simulator/cluster/site_fixture.h"
 
@@ -160,7 +160,7 @@ TEST_P(LastingPartitionTest, FullBacklogMovesTheManagerToANodeThatReachesEveryHo
 
 INSTANTIATE_TEST_SUITE_P(Small, LastingPartitionTest, testing::Values(SiteSize{6, 3, 1}));
 INSTANTIATE_TEST_SUITE_P(Small, PartitionTest, testing::Values(SiteSize{12, 3, 48}));
-// Each takes minutes. docs/availability.md has the command and the results.
+// Each takes minutes. docs/evaluation/availability.md has the command and the results.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, PartitionTest, testing::Values(SiteSize{600, 20, 2400}));
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Caps and power cuts of a whole site on virtual time; see docs/availability.md.
+// Caps and power cuts of a whole site on virtual time; see docs/evaluation/availability.md.
 
 #include "controller/membership/node_status.h"
 #include "controller/volumes/volume_status.h"
@@ -182,7 +182,7 @@ TEST_F(SmallSitePowerTest, ServerThatStaysOffAfterARestoreDoesNotNameTheCap) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, PowerEventTest, testing::Values(SiteSize{24, 3, 96}));
-// Each takes minutes. docs/availability.md has the command and the results.
+// Each takes minutes. docs/evaluation/availability.md has the command and the results.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, PowerEventTest, testing::Values(SiteSize{600, 20, 2400}));
 
 }  // namespace
