@@ -9,8 +9,8 @@ from harness.deployment import HOSTS
 from harness.documentation import read_code_blocks
 from harness.waiting import wait_until
 
-SHED_SCRIPT, END_SHED_SCRIPT = read_code_blocks("guides/maintenance.md", "Solar controller")
-UPS_SCRIPT = read_code_blocks("guides/maintenance.md", "UPS")[0]
+SHED_SCRIPT, END_SHED_SCRIPT = read_code_blocks("guides/power.md", "Solar controller")
+UPS_SCRIPT = read_code_blocks("guides/power.md", "UPS")[0]
 (HTTP_SHED_SCRIPT,) = read_code_blocks("reference/api.md", "HTTP API")
 
 

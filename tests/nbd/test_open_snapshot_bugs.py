@@ -11,7 +11,7 @@ from harness.faults import wait_for_redundancy
 from harness.waiting import wait_until
 
 BLOCK = b"b" * 4 * KIB
-# The client timeout of docs/guides/maintenance.md for a volume with a powered home.
+# The client timeout of docs/guides/clients.md for a volume with a powered home.
 CLIENT_TIMEOUT_SECONDS = 30
 
 

@@ -16,7 +16,7 @@ UNIT_SIZE = 64 * KIB
 ARCHIVE_SIZE = 16 * MIB
 DATABASE_NAMES = [f"database{index}" for index in range(8)]
 BLOCK = b"b" * 4 * KIB
-# The client timeout of docs/guides/maintenance.md for a volume with a powered home.
+# The client timeout of docs/guides/clients.md for a volume with a powered home.
 CLIENT_TIMEOUT_SECONDS = 30
 PRESERVATION_REASON = "old data is preserved"
 
