@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision: the problem, the options with their measurements, and what failed. It describes the code of its time;
-the [manual](../README.md#documentation) describes the current code. [`bugs/`](bugs/) has the cause of each fixed bug, and [`bugs/open/`](bugs/open/) that of each [known issue](../README.md#known-issues).
+the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has the cause of each fixed bug, and [`bugs/open/`](bugs/open/) that of each [known issue](../docs/reference/known-issues.md).
 
 ## Scale
 
@@ -149,6 +149,7 @@ the [manual](../README.md#documentation) describes the current code. [`bugs/`](b
 - [Independent promise check](promise-check.md)
 - [Check of the promises of 0.4.0](promise-check-of-0.4.0.md)
 - [Check of the promises after the redesign of the control plane](promise-check-of-the-control-plane.md)
+- [Measurements of earlier builds](measurements-of-earlier-builds.md)
 - [Model checking the protocol](protocol-model.md)
 - [Rare failures of the fault simulation](rare-seed-failures.md)
 - [Fault tests on real processes](real-process-faults.md)

@@ -24,7 +24,7 @@ The *holders* of an extent are the homes whose bit is set. Its *floor* is their 
 1. A holder has every write to the extent up to its watermark, unless a newer one supersedes it. A home that is no holder has arbitrary contents there.
 2. A record stays in the redirect map and in two logs while its version exceeds the floor of its extent.
 3. The floor of an extent never decreases.
-4. A bit is cleared only by a commit after which `replicas` holders remain, in two racks if there are two now. The exceptions are those of `docs/guides/racks.md`.
+4. A bit is cleared only by a commit after which `replicas` holders remain, in two racks if there are two now. The exceptions are those of `docs/design/placement.md`.
 5. No request overwrites an extent that the stored state lists for its home, except with the entries above that home's watermark.
 
 A destroyed, emptied or rolled-back home stays listed as a *placeholder*: a holder that is never read or written. Its frozen watermark keeps new

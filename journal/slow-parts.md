@@ -5,7 +5,7 @@
 A part that worked slowly was never avoided. A disk failed only after 16 consecutive accesses of 500 ms, and a node only without heartbeats.
 At `b278678` one slow disk stalled reads for 39 to 676 s, and one node with 20 ms of delay tripled the read p99 of 24 servers.
 On 600 real nodes, six hosts that were short of CPU time caused 41% of the slow reads. The target is a read p99 under 20 ms within 30 s, or 90 s with a boot.
-[The manual](../docs/design/slow-parts.md) has the rules.
+[The manual](../docs/design/failure-detection.md#slow-disks-and-nodes) has the rules.
 
 ## Options
 
