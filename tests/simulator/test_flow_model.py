@@ -1,5 +1,6 @@
 """`spindown simulate --model flow`, against the request-level simulator."""
 
+import csv
 import json
 import os
 
@@ -67,6 +68,17 @@ def test_result_does_not_depend_on_the_thread_count():
         assert run_simulation(*arguments) == expected
     finally:
         os.sched_setaffinity(0, cpus)
+
+
+def test_long_steps_do_not_overfill_logs_with_snapshot_copies(tmp_path):
+    timeline_path = tmp_path / "timeline.csv"
+    arguments = ("--model", "flow", "--flow-step", 60, "--latency-windows", 0, "--seed", 3)
+    arguments += ("--workload", "provider-week", "--start-hour", 55, "--hours", 1.5)
+    arguments += ("--nodes", 24, "--racks", 3, "--set", "disk.log_capacity=30G")
+    run_spindown("simulate", *arguments, "--timeline", timeline_path)
+    rows = csv.DictReader(timeline_path.read_text().splitlines())
+    # The leader replaces a log at 0.65, and managers boot servers from 0.9.
+    assert 0.65 < max(float(row["max_log_fill"]) for row in rows) < 0.9
 
 
 def test_latency_is_not_estimated_without_windows():

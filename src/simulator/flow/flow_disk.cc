@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "policy/parameters.h"
 #include "simulator/flow/flow_parameters.h"
 
 namespace spindown::flow {
@@ -14,6 +15,8 @@ namespace {
 constexpr double kMinAppendLoad = 0.01;
 // The spread of the service time of a read, as a share of its mean.
 constexpr double kServiceTimeSpread = 0.2;
+// Each plan replaces one of the four members of a log group, if it finds a log with space.
+constexpr uint32_t kMaxReplacementStepCount = 4;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ DiskModel::DiskModel(const Config& config)
   spin_up_seconds = ToSeconds(profile.spin_up_time);
   log_capacity = static_cast<double>(profile.log_capacity);
   segment_size = std::min(kMaxLogSegmentSize, log_capacity / kMinLogSegmentCount);
+  replacement_fill = kParameters.logs.full_log_share * config.logger.release_fill_fraction;
 }
 
 void DiskLoad::AddAppends(double count, double size) {
@@ -40,7 +44,7 @@ void DiskLoad::AddLiveRecords(const DiskModel& model, double record_count, doubl
   live_size += std::ceil(size);
   pinned_size += std::ceil(
       std::min(end_position - start_position, std::max(size, record_count * model.segment_size)));
-  oldest_position = std::min(oldest_position, start_position);
+  live_positions.AddRange(start_position, end_position);
 }
 
 void FlowDisk::ApplyView(const NodeView& node) {
@@ -64,6 +68,8 @@ void FlowDisk::BeginStep(double seconds) {
           : kBackgroundShare;
   const double ready_seconds = is_spinning_ ? seconds : seconds - model_->spin_up_seconds;
   free_seconds_ = IsAvailable() ? std::max(0.0, ready_seconds) * (1 - read_load_) * share : 0;
+  free_append_size_ =
+      model_->seconds_per_byte == 0 ? INFINITY : free_seconds_ / model_->seconds_per_byte;
 }
 
 void FlowDisk::AddLoad(const DiskLoad& load) {
@@ -73,7 +79,7 @@ void FlowDisk::AddLoad(const DiskLoad& load) {
   step_.append_size += load.append_size;
   step_.live_size += load.live_size;
   step_.pinned_size += load.pinned_size;
-  step_.oldest_position = std::min(step_.oldest_position, load.oldest_position);
+  step_.live_positions.Merge(load.live_positions);
   appended_size_ += load.append_size;
 }
 
@@ -84,6 +90,18 @@ void FlowDisk::AddBackgroundWork(double seconds, double access_count) {
   free_seconds_ = std::max(0.0, free_seconds_ - seconds);
 }
 
+double FlowDisk::GetFreeAppendSize() const {
+  const bool awaits_replacement =
+      ExceedsReplacementFill() && full_step_count_ <= kMaxReplacementStepCount;
+  return awaits_replacement ? 0 : free_append_size_;
+}
+
+void FlowDisk::ReserveAppendSize(double size) {
+  step_.is_used = true;
+  step_.background_append_size += size;
+  free_append_size_ = std::max(0.0, free_append_size_ - size);
+}
+
 double FlowDisk::GetAffordableShare(double seconds) {
   step_.is_used = true;
   return seconds <= free_seconds_ ? 1 : free_seconds_ / seconds;
@@ -92,8 +110,9 @@ double FlowDisk::GetAffordableShare(double seconds) {
 void FlowDisk::EndStep(double seconds, WallTime now) {
   live_log_size_ = step_.live_size;
   unstalled_read_count_ = is_spinning_ ? step_.read_count : 0;
-  const double used_size = std::min(step_.pinned_size, appended_size_ - step_.oldest_position);
+  const double used_size = std::min(step_.pinned_size, step_.live_positions.SumLengths());
   log_fill_fraction_ = std::clamp(used_size / model_->log_capacity, 0.0, 1.0);
+  full_step_count_ = log_fill_fraction_ > model_->replacement_fill ? full_step_count_ + 1 : 0;
   if (disks_ == nullptr || (!step_.is_used && !is_spinning_)) {
     read_load_ = append_load_ = 0;
     return;

@@ -5,6 +5,7 @@
 
 #include "base/scrub_schedule.h"
 #include "simulator/flow/latency_window.h"
+#include "simulator/flow/position_set.h"
 #include "simulator/hardware/simulated_disks.h"
 
 namespace spindown::flow {
@@ -23,6 +24,7 @@ struct DiskModel {
   double target_latency_seconds = 0;
   double log_capacity = 0;
   double segment_size = 0;
+  double replacement_fill = 0;  // Above it, the leader removes a log from its group.
   ScrubSchedule scrub;
 };
 
@@ -35,7 +37,7 @@ struct DiskLoad {
   double append_size = 0;
   double live_size = 0;
   double pinned_size = 0;
-  double oldest_position = INFINITY;
+  PositionSet live_positions;
 
   void AddReads(uint32_t count) {
     read_count += count;
@@ -80,12 +82,22 @@ class FlowDisk {
   double log_fill_fraction() const { return log_fill_fraction_; }
   // The time that background work may still take in this step.
   double free_seconds() const { return free_seconds_; }
+  // Likewise for the bytes that it may append to the log. It is 0 while the log awaits its
+  // replacement, which a real leader would have planned within seconds.
+  double GetFreeAppendSize() const;
+  // Includes the background appends of this step.
+  bool ExceedsReplacementFill() const {
+    return log_fill_fraction_ + (step_.background_append_size / model_->log_capacity) >
+           model_->replacement_fill;
+  }
   double appended_size() const { return appended_size_; }  // Cumulative, as of AddLoad.
   double scrubbed_size() const { return scrubbed_size_; }  // Cumulative.
 
   void BeginStep(double seconds);
   void AddLoad(const DiskLoad& load);
   void AddBackgroundWork(double seconds, double access_count);
+  // Only takes `size` from GetFreeAppendSize(). AddLoad adds the appends.
+  void ReserveAppendSize(double size);
   // Returns the share of `seconds` of background work that fits into this step, and wakes the disk.
   double GetAffordableShare(double seconds);
   void EndStep(double seconds, WallTime now);
@@ -99,6 +111,7 @@ class FlowDisk {
   struct StepLoad : DiskLoad {
     double background_seconds = 0;
     double background_access_count = 0;
+    double background_append_size = 0;
   };
 
   // Returns the time that it takes.
@@ -116,6 +129,7 @@ class FlowDisk {
 
   StepLoad step_;
   double free_seconds_ = 0;
+  double free_append_size_ = 0;
   double read_load_ = 0;
   double append_load_ = 0;
   double slow_read_probability_ = 0;
@@ -126,6 +140,7 @@ class FlowDisk {
   double appended_size_ = 0;
   double live_log_size_ = 0;
   double log_fill_fraction_ = 0;
+  uint32_t full_step_count_ = 0;  // The latest steps that have all ended above the replacement fill.
 
   // One for each home, oldest first. The scrub treats the homes as equal in size.
   std::deque<WallTime> verified_times_;

@@ -16,7 +16,6 @@ namespace spindown::flow {
 namespace {
 
 constexpr Duration kMinDefaultStep = 5s;
-constexpr double kMaxLogFillLead = 0.25;
 constexpr size_t kMinVolumesPerThread = 1000;
 constexpr size_t kMaxThreadCount = 16;
 
@@ -27,11 +26,6 @@ Config SlowControlPlane(Config config, Duration step) {
   config.node.heartbeat_interval = step + 1s;
   config.controller.failure_timeout = 10 * step;
   config.controller.election_timeout = 10 * step;
-  // A group needs several plans to leave a log. With long steps the leader must start that earlier
-  // than the nodes start to re-log, or each log would overflow into the next.
-  config.logger.release_fill_fraction *=
-      1 - (kMaxLogFillLead * ToSeconds(std::max(step - kMinDefaultStep, Duration::zero())) /
-           ToSeconds(1min));
   return config;
 }
 

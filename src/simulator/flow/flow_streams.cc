@@ -62,7 +62,7 @@ std::vector<StreamRecord> FlowStreams::ListRecords() const {
 FlowStreams::Stream* FlowStreams::SelectTarget() {
   const auto get_cost = [](const Stream& stream) {
     return std::tuple(stream.GetFillFraction() >= kThrottleThreshold, !stream.IsSpinning(),
-                      stream.NeedsEvacuation(), stream.rank);
+                      stream.NeedsEvacuation(), stream.ExceedsReplacementFill(), stream.rank);
   };
   auto open_streams = streams_ | std::views::filter(&Stream::is_open);
   const auto target = std::ranges::min_element(open_streams, {}, get_cost);
@@ -88,12 +88,26 @@ void FlowStreams::AddSlice(Stream& stream, Slice slice, LoadTally& tally) {
   last->size += slice.size;
 }
 
-void FlowStreams::Append(double record_count, double size, LoadTally& tally) {
-  Stream* const target = SelectTarget();
-  if (target == nullptr) return;
+void FlowStreams::AppendToStream(Stream& stream, double record_count, double size,
+                                 LoadTally& tally) const {
   const TimePoint now = context_->step_time;
-  AddSlice(*target, {now, now, record_count, size + (record_count * kRecordOverheadSize)}, tally);
-  for (const FlowDisk* const disk : target->disks) tally.GetLoad(*disk).AddAppends(record_count, 0);
+  AddSlice(stream, {now, now, record_count, size + (record_count * kRecordOverheadSize)}, tally);
+  for (const FlowDisk* const disk : stream.disks) tally.GetLoad(*disk).AddAppends(record_count, 0);
+}
+
+void FlowStreams::Append(double record_count, double size, LoadTally& tally) {
+  if (Stream* const target = SelectTarget()) AppendToStream(*target, record_count, size, tally);
+}
+
+double FlowStreams::GetAppendableShare(double size) {
+  const Stream* const target = SelectTarget();
+  return target == nullptr ? 0 : std::min(1.0, target->GetFreeAppendSize() / size);
+}
+
+void FlowStreams::AppendInBackground(double record_count, double size, LoadTally& tally) {
+  Stream& target = *SelectTarget();
+  AppendToStream(target, record_count, size, tally);
+  target.ReserveAppendSize(size);
 }
 
 void FlowStreams::Truncate(TimePoint oldest_pending_time) {
@@ -117,6 +131,7 @@ double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share
   const double seconds =
       context_->model.GetAccessSeconds(live_count * kBackgroundReadCost, live_size);
   FlowDisk* const disk = source.SelectMember();
+  max_size = std::min(max_size, target.GetFreeAppendSize());
   const double share =
       std::min(disk->GetAffordableShare(seconds), live_size <= max_size ? 1 : max_size / live_size);
   if (share == 0) return 0;
@@ -125,6 +140,7 @@ double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share
            {slice.start_time, slice.end_time, share * slice.record_count * live_share,
             share * live_size},
            tally);
+  target.ReserveAppendSize(share * live_size);
   source.record_count -= share * slice.record_count;
   source.size -= share * slice.size;
   slice.record_count *= 1 - share;
@@ -171,13 +187,13 @@ ReclaimUrgency FlowStreams::PlanRelogs(bool can_reclaim) {
 
 void FlowStreams::Relog(FlowHost& host, double live_size, LoadTally& tally) {
   has_planned_relogs_ = false;
-  Stream& target = *SelectTarget();
   double total_size = 0;
   for (const Stream& stream : streams_) total_size += stream.size;
   const double live_share = live_size < total_size ? live_size / total_size : 1;
   for (Stream& stream : streams_) {
     if (!std::exchange(stream.should_relog, false)) continue;
-    RelogStream(stream, target, host, live_share, tally);
+    Stream& target = *SelectTarget();
+    if (&target != &stream) RelogStream(stream, target, host, live_share, tally);
   }
 }
 

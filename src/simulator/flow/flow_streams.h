@@ -19,6 +19,9 @@ enum class ReclaimUrgency : uint8_t {
 
 // The log streams of one volume. They follow its directive like manager::StreamReconciler, and are
 // freed like manager::Relogger. A record is live until every home has all writes up to its time.
+//
+// A leader replaces a full log within seconds, but the model's plans only after the step. So,
+// unlike a manager, these streams prefer the group's spare pair as soon as the first one is full.
 class FlowStreams {
  public:
   // `context` must outlive the streams.
@@ -40,6 +43,10 @@ class FlowStreams {
   }
 
   void Append(double record_count, double size, LoadTally& tally);
+  // Serial. Returns the share of `size` bytes of background appends that fits into this step.
+  double GetAppendableShare(double size);
+  // Serial.
+  void AppendInBackground(double record_count, double size, LoadTally& tally);
   // Frees the records before `oldest_pending_time`.
   void Truncate(TimePoint oldest_pending_time);
   // Selects the streams that must drain or that fill their logs. If `can_reclaim`, it relies on
@@ -84,6 +91,15 @@ class FlowStreams {
     double GetFillFraction() const {
       return std::max(disks[0]->log_fill_fraction(), disks[1]->log_fill_fraction());
     }
+    bool ExceedsReplacementFill() const {
+      return disks[0]->ExceedsReplacementFill() || disks[1]->ExceedsReplacementFill();
+    }
+    double GetFreeAppendSize() const {
+      return std::min(disks[0]->GetFreeAppendSize(), disks[1]->GetFreeAppendSize());
+    }
+    void ReserveAppendSize(double append_size) const {
+      for (FlowDisk* const disk : disks) disk->ReserveAppendSize(append_size);
+    }
     FlowDisk* SelectMember() const {
       return disks[disks[1]->free_seconds() > disks[0]->free_seconds() ? 1 : 0];
     }
@@ -91,6 +107,7 @@ class FlowStreams {
 
   // Returns null without an open stream.
   Stream* SelectTarget();
+  void AppendToStream(Stream& stream, double record_count, double size, LoadTally& tally) const;
   static void AddSlice(Stream& stream, Slice slice, LoadTally& tally);
   // Moves a prefix of the oldest slice of `source`, of at most `max_size` live bytes. Returns them.
   double RelogSlice(Stream& source, Stream& target, double live_share, double max_size,

@@ -235,8 +235,8 @@ void FlowVolume::UpdateHomes(LoadTally& tally) {
         AdvanceCopy(runs_[index], home);
         has_completed_copy |= home.is_readable();
       } else if (NeedsReclaim(home)) {
-        if (home.pass.empty()) StartPass(runs_[index], home, tally);
-        AdvancePass(runs_[index], home);
+        if (home.pass.empty()) StartPass(runs_[index], home);
+        AdvancePass(runs_[index], home, tally);
       }
     }
     if (has_completed_copy) {
@@ -290,20 +290,21 @@ bool FlowVolume::FreeLogs() {
   return streams_.has_planned_relogs();
 }
 
-// The first pass that would overwrite a unit of a snapshot copies it through the logs to the store.
-void FlowVolume::StartPass(FlowRun& run, FlowHome& home, LoadTally& tally) {
+void FlowVolume::StartPass(FlowRun& run, FlowHome& home) const {
   home.pass = std::exchange(home.backlog, {});
   home.pass_progress = 0;
-  home.pass_unit_count = 0;
-  if (run.pending_unit_count < 1 || store_size_ == 0) return;
-  home.pass_unit_count = std::exchange(run.pending_unit_count, 0);
-  const double size = home.pass_unit_count * static_cast<double>(record_.snapshot_unit_size);
+  const bool has_units = run.pending_unit_count >= 1 && store_size_ > 0;
+  home.pass_unit_count = has_units ? std::exchange(run.pending_unit_count, 0) : 0;
+}
+
+// The first pass that would overwrite a unit of a snapshot copies it through the logs to the store.
+void FlowVolume::PreserveUnits(double size, LoadTally& tally) {
   const uint64_t offset =
       kSnapshotStoreOffset + (static_cast<uint64_t>(preserved_size_) % store_size_);
   const auto store_run = std::ranges::find_if(
       runs_, [&](const FlowRun& other) { return other.range.Contains({offset, 1}); });
   AddBacklog(*store_run, 0, size, 1 + (size / kMiB));
-  streams_.Append(1 + (size / kMiB), size, tally);
+  streams_.AppendInBackground(1 + (size / kMiB), size, tally);
 }
 
 // As in manager::ReadPlanner, a spinning home that has the data precedes the logs.
@@ -321,7 +322,7 @@ FlowDisk* FlowVolume::SelectPassSource(const FlowRun& run, const FlowHome& home)
   return streams_.SelectSourceLog(random_);
 }
 
-void FlowVolume::AdvancePass(const FlowRun& run, FlowHome& home) {
+void FlowVolume::AdvancePass(const FlowRun& run, FlowHome& home, LoadTally& tally) {
   const DiskModel& model = context_.model;
   const Backlog& pass = home.pass;
   const double remaining_share = 1 - home.pass_progress;
@@ -334,6 +335,8 @@ void FlowVolume::AdvancePass(const FlowRun& run, FlowHome& home) {
   const double source_seconds =
       remaining_share * model.GetAccessSeconds(pass.range_count * kBackgroundReadCost, pass.size);
   double share = home.disk->GetAffordableShare(home_seconds);
+  const double unpreserved_size = store_size_ == 0 ? 0 : remaining_share * unit_size;
+  if (unpreserved_size > 0) share = std::min(share, streams_.GetAppendableShare(unpreserved_size));
   if (share == 0) return;
   if (FlowDisk* const source = SelectPassSource(run, home)) {
     share = std::min(share, source->GetAffordableShare(source_seconds));
@@ -343,6 +346,7 @@ void FlowVolume::AdvancePass(const FlowRun& run, FlowHome& home) {
                                share * remaining_share * (pass.range_count + home.pass_unit_count));
   home.pass_progress += share * remaining_share;
   if (share == 1) home.pass = {};
+  if (share * unpreserved_size > 0) PreserveUnits(share * unpreserved_size, tally);
 }
 
 void FlowVolume::AdvanceCopy(FlowRun& run, FlowHome& target) {

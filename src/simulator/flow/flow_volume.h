@@ -80,8 +80,9 @@ class FlowVolume {
   void AddBacklog(FlowRun& run, double working_set_write_count, double size, double range_count);
 
   bool NeedsReclaim(const FlowHome& home) const;
-  void StartPass(FlowRun& run, FlowHome& home, LoadTally& tally);
-  void AdvancePass(const FlowRun& run, FlowHome& home);
+  void StartPass(FlowRun& run, FlowHome& home) const;
+  void PreserveUnits(double size, LoadTally& tally);
+  void AdvancePass(const FlowRun& run, FlowHome& home, LoadTally& tally);
   // Returns the disk from which the pass of `home` reads, or null for the write buffer.
   FlowDisk* SelectPassSource(const FlowRun& run, const FlowHome& home);
   void AdvanceCopy(FlowRun& run, FlowHome& target);
