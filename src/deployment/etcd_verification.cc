@@ -32,6 +32,10 @@ constexpr Duration kWarningInterval = 5s;
 constexpr Duration kMinMarkerTimeout = 500ms;
 // A terminating leader otherwise waits seconds for a successor that is restarting too.
 constexpr Duration kTerminationTimeout = 300ms;
+// A verified member waits for the verdicts of the others for at most this time, plus this multiple
+// of the duration of its own comparison.
+constexpr Duration kMinPeerWaitTime = 1s;
+constexpr int kPeerWaitFactor = 3;
 constexpr int kMaxPageSize = 1000;
 constexpr int kMinPageSize = 16;
 constexpr int kHashAttemptCount = 2;
@@ -42,6 +46,12 @@ constexpr const char* kMarkerKey = "/spindown-verification";
 // On the client port, an unverified member returns status 200, and etcd returns 404.
 constexpr const char* kStateTarget = "/spindown/database-state";
 constexpr const char* kIndependentBody = "independent";
+constexpr const char* kVerifiedBody = "verified";
+
+template <typename T>
+Task<> StoreResult(Task<T> task, T& result) {
+  result = co_await task;
+}
 
 // A hard link to the database exists until it is verified. etcd installs a snapshot by a rename, so
 // the link exposes one, also after a crash. Without a database, an empty file takes its place.
@@ -71,6 +81,7 @@ class EtcdVerification {
 
   Task<HttpResponse> HandleRequest(HttpRequest request) {
     if (request.target == kStateTarget) {
+      if (is_verified_) co_return HttpResponse{.body = kVerifiedBody};
       const bool is_independent = GetOwnState() == EtcdDatabaseState::kIndependent;
       co_return HttpResponse{.body = is_independent ? kIndependentBody : "copied"};
     }
@@ -87,20 +98,38 @@ class EtcdVerification {
 
   Task<Result<>> WaitForVerdict(const DetachedProcess& child) {
     TimePoint warning_time = clock_.GetTime();
-    for (; !child.HasExited(); ++attempt_count_) {
+    while (!child.HasExited()) {
+      const TimePoint start_time = clock_.GetTime();
       const Result<> verified = co_await TryVerify();
+      if (verified) co_await WaitForPeerVerdicts(clock_.GetTime() - start_time);
       if (verified || HasError(verified, ErrorCode::kCorrupt)) co_return verified;
       if (clock_.GetTime() >= warning_time + kWarningInterval) {
         warning_time = clock_.GetTime();
         spdlog::warn("etcd cannot serve yet: {}", verified.error().message);
       }
-      co_await clock_.SleepFor(std::min(attempt_count_ * kRetryInterval, kMaxRetryInterval));
+      co_await clock_.SleepFor(
+          std::clamp(marker_count_ * kRetryInterval, kRetryInterval, kMaxRetryInterval));
     }
     co_return MakeError(ErrorCode::kUnavailable, "etcd exited during the verification of {}",
                         options_.data_directory.string());
   }
 
  private:
+  // The restart of this member would abort the comparisons of the others. Their next ones would be
+  // slow, because all waiting clients connect to the first member that serves.
+  Task<> WaitForPeerVerdicts(Duration comparison_time) {
+    is_verified_ = true;
+    const TimePoint deadline =
+        clock_.GetTime() + kMinPeerWaitTime + (kPeerWaitFactor * comparison_time);
+    const auto is_verifying = [](EtcdDatabaseState state) {
+      return IsComparable(state) && state != EtcdDatabaseState::kVerified;
+    };
+    while (std::ranges::any_of(co_await GetPeerStates(), is_verifying) &&
+           clock_.GetTime() < deadline) {
+      co_await clock_.SleepFor(kRetryInterval);
+    }
+  }
+
   Task<Result<>> TryVerify() {
     const std::vector<EtcdDatabaseState> states = co_await GetPeerStates();
     std::vector<EtcdComparison> comparisons(states.size());
@@ -115,19 +144,19 @@ class EtcdVerification {
     }
     const Result<json> revision = co_await CommitMarker();
     if (!revision) co_return ForwardError(revision);
+    const std::vector<Result<bool>> results = co_await CompareKeys(states, *revision);
+    const std::vector<EtcdDatabaseState> final_states = co_await GetPeerStates();
     std::string outcomes;
     for (size_t index = 0; index < states.size(); ++index) {
-      if (!IsComparable(states[index])) continue;
-      const Result<bool> is_equal = co_await CompareKeys(peer_addresses_[index], *revision);
-      comparisons[index] = is_equal ? EtcdComparison{states[index], *is_equal} : EtcdComparison();
-      if (is_equal.value_or(false)) continue;
+      const Result<bool>& is_equal = results[index];
+      // The member can have installed a snapshot during the comparison.
+      if (final_states[index] != states[index] || !is_equal) comparisons[index] = {};
+      if (!IsComparable(states[index]) || is_equal.value_or(false)) continue;
+      comparisons[index].is_equal = false;
       outcomes += is_equal ? "; it differs from that of " + peer_addresses_[index]
                            : "; " + is_equal.error().message;
     }
-    // A member can have installed a snapshot during the comparison.
-    const bool are_states_current = co_await GetPeerStates() == states;
-    const EtcdVerdict verdict = are_states_current ? DecideEtcdVerdict(GetOwnState(), comparisons)
-                                                   : EtcdVerdict::kUndecided;
+    const EtcdVerdict verdict = DecideEtcdVerdict(GetOwnState(), comparisons);
     if (verdict == EtcdVerdict::kIntact) co_return {};
     const bool is_damaged = verdict == EtcdVerdict::kDamaged;
     co_return MakeError(is_damaged ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
@@ -144,9 +173,11 @@ class EtcdVerification {
 
   Task<std::vector<EtcdDatabaseState>> GetPeerStates() {
     std::vector<EtcdDatabaseState> states(peer_addresses_.size());
+    TaskScope requests;
     for (size_t index = 0; index < states.size(); ++index) {
-      states[index] = co_await GetPeerState(peer_addresses_[index]);
+      requests.Spawn(StoreResult(GetPeerState(peer_addresses_[index]), states[index]));
     }
+    co_await requests.Join();
     co_return states;
   }
 
@@ -155,7 +186,7 @@ class EtcdVerification {
     const Result<HttpResponse> response = co_await client_.SendRequest(
         address, {.target = kStateTarget}, EtcdPeerClient::kProbeTimeout);
     const unsigned status = response ? response->status : 0;
-    if (status == 404) co_return kVerified;
+    if (status == 404 || (status == 200 && response->body == kVerifiedBody)) co_return kVerified;
     if (status == 200) co_return response->body == kIndependentBody ? kIndependent : kCopied;
     const auto [is_running, log_end] = co_await client_.ProbeProcess(address);
     const bool is_missing =
@@ -171,7 +202,7 @@ class EtcdVerification {
                          {"value", Base64Escape(fmt::format("{:x}-{:x}", random(), random()))}};
     Result<json> response = co_await client_.CallMethod(
         child_address_, "kv/put", marker,
-        std::min(attempt_count_ * kMinMarkerTimeout, kEtcdRequestTimeout));
+        std::min(++marker_count_ * kMinMarkerTimeout, kEtcdRequestTimeout));
     // Only a verified database may be shrunk, because that replaces its file like a snapshot.
     if (HasError(response, ErrorCode::kNoSpace)) {
       std::ignore = co_await client_.DisarmSpaceAlarms(child_address_);
@@ -180,14 +211,49 @@ class EtcdVerification {
     co_return (*response)["header"]["revision"];
   }
 
-  // Returns whether the member at `address` has the same keys as this one at `revision`.
-  Task<Result<bool>> CompareKeys(std::string address, json revision) {
-    // These linearizable reads also wait until both members have applied the marker.
-    const Result<bool> has_marker =
-        co_await CompareRange(address, {{"key", Base64Escape(kMarkerKey)}, {"revision", revision}});
-    if (!has_marker.value_or(false)) co_return has_marker;
-    if (co_await HasEqualHash(address, std::stoll(revision.get<std::string>()))) co_return true;
-    // A hash also covers superseded values, so different hashes do not prove different keys.
+  // Returns, for each peer whose entry of `states` is comparable, whether it has the same keys as
+  // this member at `revision`.
+  Task<std::vector<Result<bool>>> CompareKeys(std::vector<EtcdDatabaseState> states,
+                                              json revision) {
+    std::vector<Result<bool>> results(states.size(), false);
+    // These linearizable reads also wait until each member has applied the marker.
+    const json marker_request = {{"key", Base64Escape(kMarkerKey)}, {"revision", revision}};
+    TaskScope requests;
+    for (size_t index = 0; index < states.size(); ++index) {
+      if (!IsComparable(states[index])) continue;
+      requests.Spawn(
+          StoreResult(CompareRange(peer_addresses_[index], marker_request), results[index]));
+    }
+    co_await requests.Join();
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (results[index].value_or(false)) indexes.push_back(index);
+    }
+    // A compaction between the requests changes the hash.
+    for (int attempt = 0; attempt < kHashAttemptCount && !indexes.empty(); ++attempt) {
+      co_await ErasePeersWithEqualHash(indexes, std::stoll(revision.get<std::string>()));
+    }
+    for (const size_t index : indexes) {
+      results[index] = co_await CompareEveryKey(peer_addresses_[index], revision);
+    }
+    co_return results;
+  }
+
+  // `indexes` refer to `peer_addresses_`. All members compute their hashes concurrently.
+  Task<> ErasePeersWithEqualHash(std::vector<size_t>& indexes, Revision revision) {
+    std::vector<Result<uint32_t>> peer_hashes(peer_addresses_.size());
+    TaskScope requests;
+    for (const size_t index : indexes) {
+      requests.Spawn(
+          StoreResult(client_.HashKeys(peer_addresses_[index], revision), peer_hashes[index]));
+    }
+    const Result<uint32_t> hash = co_await client_.HashKeys(options_.listen_address, revision);
+    co_await requests.Join();
+    std::erase_if(indexes, [&](size_t index) { return hash && peer_hashes[index] == *hash; });
+  }
+
+  // A hash also covers superseded values, so different hashes do not prove different keys.
+  Task<Result<bool>> CompareEveryKey(std::string address, json revision) {
     spdlog::warn("the hash of member {} does not match; comparing every key", address);
     const Result<bool> is_equal = co_await CompareRange(
         address,
@@ -195,16 +261,6 @@ class EtcdVerification {
     // etcd limits a page only by its count, so large values can exceed a timeout or a size limit.
     if (!is_equal) page_size_ = std::max(kMinPageSize, page_size_ / 2);
     co_return is_equal;
-  }
-
-  Task<bool> HasEqualHash(std::string address, Revision revision) {
-    // A compaction between the two requests changes the hash.
-    for (int attempt = 0; attempt < kHashAttemptCount; ++attempt) {
-      const Result<uint32_t> peer_hash = co_await client_.HashKeys(address, revision);
-      const Result<uint32_t> hash = co_await client_.HashKeys(options_.listen_address, revision);
-      if (hash && peer_hash && *hash == *peer_hash) co_return true;
-    }
-    co_return false;
   }
 
   // Returns whether the member at `address` answers the range `request` like this one.
@@ -235,7 +291,8 @@ class EtcdVerification {
   std::string child_address_;
   std::vector<std::string> peer_addresses_;
   EtcdPeerClient client_;
-  int attempt_count_ = 1;
+  bool is_verified_ = false;
+  int marker_count_ = 0;
   int page_size_ = kMaxPageSize;
 };
 
