@@ -16,6 +16,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [Nodes, gateways and etcd with 30,000 attached volumes](nodes-at-scale.md)
 - [Polls go through the leader](relayed-reads.md)
 - [The loss of a log host, and the cold start](loss-of-a-log-host.md)
+- [etcd in the steady state, and a machine's failover](etcd-in-the-steady-state.md)
 - [Overload is no fault](overload-is-no-fault.md)
 - [One etcd request for many volumes](metadata-batching.md)
 - [A failover time that does not depend on the volume's history](bounded-failover.md)

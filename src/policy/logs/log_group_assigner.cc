@@ -8,7 +8,7 @@
 namespace spindown {
 namespace {
 
-// Above this load, a group's idle volumes also leave for the groups of their nodes.
+// Above this load, a group's volumes also leave for the groups of nodes without a writer.
 constexpr double kMaxLoadWithIdleVolumes = 1.1;
 constexpr double kIdleWeight = 1e-4;
 
@@ -60,7 +60,7 @@ void LogGroupAssigner::AssignVolumes(const VolumeMap<Volume>& volumes, size_t gr
         volume.manager < nodes_.size() ? nodes_[volume.manager].group_index : std::nullopt;
     if (!index) {
       index = SelectGroup(group_loads, current_index, volume.load);
-    } else if (!are_loads_known || volume.load <= kParameters.logs.min_volume_load) {
+    } else if (!are_loads_known || !nodes_[volume.manager].has_writer) {
       if (current_index && group_loads[*current_index] <= kMaxLoadWithIdleVolumes) continue;
       if (!current_index && group_loads[*index] + volume.load > 1) {
         index = FindLightestGroup(group_loads);
@@ -74,11 +74,12 @@ void LogGroupAssigner::AssignVolumes(const VolumeMap<Volume>& volumes, size_t gr
 
 // Balances the loads that the groups would have with every volume in the group of its node.
 void LogGroupAssigner::AssignNodes(const VolumeMap<Volume>& volumes, size_t group_count) {
-  for (Node& node : nodes_) node.load = 0;
+  for (Node& node : nodes_) node = {.group_index = node.group_index};
   for (const auto& [id, volume] : volumes) {
     if (volume.manager == 0) continue;
     if (volume.manager >= nodes_.size()) nodes_.resize(volume.manager + 1);
     nodes_[volume.manager].load += volume.load;
+    nodes_[volume.manager].has_writer |= volume.load > kParameters.logs.min_volume_load;
   }
   const auto needs_group = [max_load = GetMaxNodeLoad(group_count)](const Node& node) {
     return node.load > 0 && node.load <= max_load;

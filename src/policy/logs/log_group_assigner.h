@@ -7,12 +7,13 @@
 
 namespace spindown {
 
-// Assigns each volume to a log group. The writing volumes of a node with a low load share one
+// Assigns each volume to a log group. The volumes of a node with a low load share one
 // group, so that their appends and replies share connections, packets and wakeups. The volumes of
 // any other node are balanced one by one. See journal/log-groups-by-manager.md.
 //
-// A change of a volume's group costs a commit of its state, so an idle volume leaves its group only
-// if that is overloaded.
+// A change of a group's disks then also costs requests to the metadata store from only a few nodes.
+// A move to another group costs commits, so the volumes of a node without a writer leave their
+// group only if that is overloaded.
 class LogGroupAssigner {
  public:
   // The loads are shares of what one group should take.
@@ -31,6 +32,7 @@ class LogGroupAssigner {
  private:
   struct Node {
     double load = 0;
+    bool has_writer = false;
     std::optional<size_t> group_index;  // Unset if its volumes are balanced one by one.
   };
 

@@ -90,6 +90,16 @@ TEST_F(LogGroupAssignerTest, WritersOfANodeShareOneGroup) {
   EXPECT_EQ(AssignVolumes(), 0);
 }
 
+TEST_F(LogGroupAssignerTest, IdleVolumesShareTheGroupOfTheWritersOnTheirNode) {
+  CreateIdleVolumes();
+  StartWrites();
+  std::map<NodeId, size_t> indexes_by_node;
+  for (const auto& [id, volume] : volumes_) {
+    ASSERT_EQ(indexes_by_node.try_emplace(volume.manager, indexes_.at(id)).first->second,
+              indexes_.at(id));
+  }
+}
+
 TEST_F(LogGroupAssignerTest, NodeWithAThirdOfAGroupUsesOneOfManyGroups) {
   CreateIdleVolumes();
   for (auto& [id, volume] : volumes_) {

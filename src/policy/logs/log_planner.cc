@@ -29,6 +29,15 @@ constexpr Duration kRateLearningTime = 6min;
 // this time after each, because the other members of that rack only appear to work.
 constexpr Duration kFailureHoldTime = 15s;
 
+// A change of a group makes each of its volumes commit. So a replacement that saves a cost of 1
+// waits this long for each volume of the cluster since the group's previous change, and one that
+// saves more waits less. See journal/etcd-in-the-steady-state.md.
+constexpr Duration kChangeIntervalPerVolume = 40ms;
+// Well below the cost of a log that must be replaced.
+constexpr double kMaxChangeMargin = 20;
+// With fewer volumes, the commits of all changes are negligible.
+constexpr size_t kMinPacedVolumeCount = 1000;
+
 constexpr size_t kGroupSize = 4;
 constexpr size_t kPairsPerGroup = kGroupSize / 2;
 
@@ -246,7 +255,8 @@ void UpdateMembers(const ClusterModel& model, double margin, std::vector<DiskId>
     const bool awaits_spare = !ContainsPair(model, others) && ContainsPair(model, members) &&
                               FindBestDisk(model, members, selection);
     if (is_surplus || (best && !awaits_spare && get_cost(*best) + margin < get_cost(worst))) {
-      members = std::move(others);
+      const std::vector<DiskId> previous = std::exchange(members, std::move(others));
+      if (model.volumes.size() >= kMinPacedVolumeCount) KeepIntactPair(model, previous, members);
     }
   }
   FillGroup(model, members, selection);
@@ -449,6 +459,19 @@ bool LogPlanner::MustKeepMembers(const ClusterModel& model, const LogGroup& grou
           std::ranges::none_of(group.disks, is_throttling));
 }
 
+double LogPlanner::GetChangeMargin(const ClusterModel& model, const LogGroup& group) const {
+  const std::optional<TimePoint> change_time = std::max(group.change_time, inheritance_time_);
+  const auto is_full = [&](DiskId id) {
+    return model.GetDisk(id).report.log_fill_fraction > GetReplacementFill(model);
+  };
+  if (!change_time || model.volumes.size() < kMinPacedVolumeCount ||
+      std::ranges::any_of(group.disks, is_full)) {
+    return 0;
+  }
+  const double interval_seconds = ToSeconds(kChangeIntervalPerVolume * std::ssize(model.volumes));
+  return std::min(kMaxChangeMargin, interval_seconds / ToSeconds(model.time - *change_time + 1ms));
+}
+
 std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& model,
                                                            LogAssignment& result) {
   RecordFailures(model);
@@ -474,7 +497,7 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
       FillGroup(model, group.disks, selection);
     } else {
       const std::vector<DiskId> previous_disks = group.disks;
-      UpdateMembers(model, margin, group.disks, selection);
+      UpdateMembers(model, std::max(margin, GetChangeMargin(model, group)), group.disks, selection);
       if (group.disks != previous_disks) group.change_time = model.time;
     }
     SeparateRacks(model, group.disks);

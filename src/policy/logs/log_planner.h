@@ -42,6 +42,8 @@ class LogPlanner {
   void ResizeGroups(const ClusterModel& model);
   void RecordFailures(const ClusterModel& model);
   static bool MustKeepMembers(const ClusterModel& model, const LogGroup& group);
+  // Returns the cost that a replacement of a member must save to justify its commits.
+  double GetChangeMargin(const ClusterModel& model, const LogGroup& group) const;
   // Selects the disks of each group, and returns its log pairs.
   std::vector<std::vector<LogPair>> UpdateGroups(const ClusterModel& model, LogAssignment& result);
 

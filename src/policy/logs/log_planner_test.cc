@@ -50,6 +50,31 @@ TEST_F(LogPlannerTest, HundredsOfLightWritersShareOneGroup) {
   EXPECT_EQ(plan_.roles.log_groups.size(), 1);
 }
 
+TEST_F(LogPlannerTest, GroupOfManyVolumesRarelyReplacesAMemberAndKeepsOnePair) {
+  StartCluster(12, 12);
+  const VolumeId id = CreateVolume(kGiB);
+  for (int count = 1; count < 1900; ++count) CreateVolume(kGiB);
+  RunFor(kStep);
+  int change_count = 0;
+  for (Duration elapsed{}; elapsed < 5min; elapsed += kStep) {
+    const std::vector<LogPair> previous_pairs = plan_.volumes.at(id).log_pairs;
+    // A member with a home costs more than an empty disk.
+    VolumeObservation& volume = cluster_.volumes.at(id);
+    volume.record.runs.front().disks.front() = plan_.roles.log_groups.at(0).disks.at(0);
+    ++volume.change_count;
+    RunFor(kStep);
+    if (plan_.volumes.at(id).log_pairs == previous_pairs) continue;
+    ++change_count;
+    EXPECT_THAT(previous_pairs, testing::Contains(plan_.volumes.at(id).log_pairs.at(0)));
+  }
+  EXPECT_THAT(change_count, testing::AllOf(testing::Ge(1), testing::Le(5)));
+
+  const DiskId full_disk = plan_.roles.log_groups.at(0).disks.at(0);
+  GetDisk(full_disk).log_fill_fraction = kThrottleThreshold;
+  RunFor(2 * kStep);
+  EXPECT_THAT(plan_.roles.log_groups.at(0).disks, testing::Not(testing::Contains(full_disk)));
+}
+
 TEST_F(LogPlannerTest, LogLeavesTheDiskOfAVolumeThatQueueingMakesMissItsTarget) {
   StartCluster(12, 4);
   for (int count = 0; count < 24; ++count) read_rates_[CreateVolume(750 * kGiB)] = 1;
