@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manager/state/commit_postponement.h"
+
 namespace spindown::manager {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr Duration kSlowRoundDuration = 6ms;
 constexpr Duration kMinRoundTimeout = 12ms;
 // The metadata store is not asked while the timeout is shorter, and another pair may answer.
 constexpr Duration kMinFallbackTimeout = 100ms;
+// A large cluster always has some slow machines, and each such round costs etcd two requests.
+constexpr Duration kMinFallbackTimeoutInLargeCluster = 400ms;
 constexpr Duration kMaxRoundTimeout = 2s;
 
 bool AreMembersRunning(const Stream& stream) {
@@ -56,6 +60,7 @@ Task<> ReadBarrier::RunRounds() {
       while (!confirmed.is_ready()) co_await confirmed.completed().Wait();
       EndPairRound(pair_round, confirmed.PeekValue());
       if (HasPassed(round) || timeout_ < kMinFallbackTimeout) continue;
+      if (timeout_ < kMinFallbackTimeoutInLargeCluster && IsClusterLarge(volume_.host())) continue;
     }
     if (metadata_round_.empty()) {
       round = ++started_round_;

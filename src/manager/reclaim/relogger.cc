@@ -126,7 +126,7 @@ Relogger::Releases Relogger::PlanReleases() {
   if (!has_lost_stream) {
     lost_stream_commit_time_.reset();
   } else if (!lost_stream_commit_time_) {
-    lost_stream_commit_time_ = now + GetLostStreamDelay(volume_.host());
+    lost_stream_commit_time_ = now + GetStreamChangeDelay(volume_.host());
   }
   forced_reclaim_time_ =
       is_blocked ? std::min(forced_reclaim_time_, now + kForcedReclaimDelay) : TimePoint::max();

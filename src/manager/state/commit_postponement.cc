@@ -6,6 +6,9 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kMaxPostponement = 10min;
+// A node commits at four shared times in each period. Each of those requests costs etcd as much as
+// 16 states do; see journal/etcd-in-the-steady-state.md.
+constexpr uint64_t kRequestCostInStates = uint64_t{4} * 16;
 // Of a log, and of the volume's bound on untruncated records.
 constexpr double kMaxFillFraction = 0.5;
 
@@ -28,14 +31,15 @@ bool IsTruncationNeeded(const Stream& stream, TimePoint now) {
 }  // namespace
 
 Duration GetMaxPostponement(const HostContext& host) {
+  const uint64_t state_count = host.manager_count + kRequestCostInStates;
   const Duration period = host.config.manager.commit_spacing *
-                          static_cast<int64_t>(host.manager_count * host.cluster.node_count());
+                          static_cast<int64_t>(state_count * host.cluster.node_count());
   return std::chrono::floor<std::chrono::minutes>(std::min(period, kMaxPostponement));
 }
 
-Duration GetLostStreamDelay(const HostContext& host) {
+Duration GetStreamChangeDelay(const HostContext& host) {
   constexpr Duration kMaxDelay = 6s;
-  if (GetMaxPostponement(host) == 0s) return 0s;
+  if (!IsClusterLarge(host)) return 0s;
   const double fraction = (1 + (2 * Random(host.node).DrawFraction())) / 3;
   return host.ToRealDuration(FromSeconds(ToSeconds(kMaxDelay) * fraction));
 }

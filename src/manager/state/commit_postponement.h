@@ -11,10 +11,12 @@ namespace spindown::manager {
 // Returns the model time in which each manager of `host` can commit once within the node's equal
 // share of the cluster's commit rate. Whole minutes, so that the managers keep their shared times.
 Duration GetMaxPostponement(const HostContext& host);
+inline bool IsClusterLarge(const HostContext& host) { return GetMaxPostponement(host) > 0s; }
 
-// Returns how long the commit that seals or removes a stream with a lost member may wait, on the
-// unscaled clock. Zero in a small cluster. The managers of `host` share it, and so their requests.
-Duration GetLostStreamDelay(const HostContext& host);
+// Returns how long a volume with a ready stream may defer the commit that replaces or removes one,
+// on the unscaled clock. Zero in a small cluster. The managers of `host` share it, and so their
+// requests.
+Duration GetStreamChangeDelay(const HostContext& host);
 bool HasLostMember(const Stream& stream);
 
 // True if a commit would change only watermarks, indexes and the allocation map of `stored`, and no

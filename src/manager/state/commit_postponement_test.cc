@@ -4,7 +4,7 @@
 namespace spindown::manager {
 namespace {
 
-// The node's share of the commit rate permits one commit in 7 minutes.
+// The node's share of the commit rate is so low that a commit can wait for 10 minutes.
 class CommitPostponementTest : public ManagerFixture {
  protected:
   CommitPostponementTest() {
@@ -77,6 +77,33 @@ TEST_F(CommitPostponementTest, LostStreamWithRecordsIsRemovedAfterTheFailovers) 
   KillNode(4);
   FailOver();
   EXPECT_EQ(Read({0, kSectorSize}), "c");
+}
+
+TEST_F(CommitPostponementTest, ReplacementOfOnePairTakesOneCommit) {
+  Write(kBlock, 'b');
+  const Revision revision = metadata_.revision();
+  directive_.log_pairs.back() = {DiskId{5, 0}, DiskId{7, 0}};
+  world_.RunFor(8s);
+  EXPECT_TRUE(HasStreamOn(7));
+  EXPECT_FALSE(HasStreamOn(6));
+  EXPECT_EQ(metadata_.revision(), revision + 1);
+}
+
+TEST_F(CommitPostponementTest, MoveToOtherPairsWaitsForAPossibleHandover) {
+  Write(kBlock, 'b');
+  const Revision revision = metadata_.revision();
+  directive_.log_pairs = {{DiskId{1, 0}, DiskId{7, 0}}};
+  world_.RunFor(1s);
+  Write(kBlock, 'c');
+  EXPECT_EQ(metadata_.revision(), revision);
+  EXPECT_TRUE(WaitUntil([&] { return HasStreamOn(7) && !HasStreamOn(6); }, 7s));
+}
+
+TEST_F(CommitPostponementTest, MoveFromASlowDiskDoesNotWait) {
+  Write(kBlock, 'b');
+  GetView(3).is_slow = true;
+  directive_.log_pairs = {{DiskId{1, 0}, DiskId{7, 0}}};
+  EXPECT_TRUE(WaitUntil([&] { return HasStreamOn(7); }, 1s));
 }
 
 TEST_F(CommitPostponementTest, LossOfTheLastStreamEndsTheDelay) {

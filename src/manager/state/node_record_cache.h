@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "metadata/records.h"
 #include "metadata/schema.h"
+#include "rpc/control_messages.h"
 
 namespace spindown::manager {
 
@@ -13,13 +15,10 @@ class NodeRecordCache {
  public:
   explicit NodeRecordCache(MetadataStore& metadata) : metadata_(metadata) {}
 
-  // Fails like GetRecord.
-  Task<Result<Stored<NodeRecord>>> GetNode(NodeId node) {
-    if (const auto cached = records_.find(node); cached != records_.end()) co_return cached->second;
-    Result<Stored<NodeRecord>> stored = co_await GetRecord<NodeRecord>(metadata_, node);
-    if (stored && stored->revision > records_[node].revision) records_[node] = *stored;
-    co_return stored;
-  }
+  // Returns the record of each of `nodes`, after at most one request. Fails like GetRecord.
+  Task<Result<std::vector<Stored<NodeRecord>>>> GetNodes(std::vector<NodeId> nodes);
+  // Erases the entry of the node unless `view` agrees with it. Most views change only disk states.
+  void ApplyView(const NodeView& view);
   void EraseNode(NodeId node) { records_.erase(node); }
 
  private:

@@ -94,6 +94,9 @@ class StateCommitter {
   Task<bool> ConfirmEpoch();
 
  private:
+  Task<std::vector<KeyValue>> ReadKeys(std::vector<std::string> keys);
+  template <typename Record>
+  Task<Stored<Record>> DecodeOrStop(KeyValue entry);
   template <typename Record>
   Task<Stored<Record>> ReadRecord();
   Task<> StopManager(std::string reason);

@@ -15,9 +15,10 @@ namespace spindown::manager {
 // A pair within one rack is opened only if both NodeRecords allow it, and is sealed at once when
 // the views no longer do.
 //
-// In a large cluster, a lost node takes a stream from thousands of volumes. One that still has a
-// ready stream seals the lost one at once, but defers that commit and the replacement by a few
-// seconds, so that the metadata store serves the failovers first.
+// In a large cluster, a change of a log group takes a stream from hundreds of volumes. One that
+// still has a ready stream seals the obsolete one at once, but defers that commit by a few seconds.
+// One commit then stores the replacement too, and the metadata store serves any failovers first. A
+// move to another group waits equally long, because a handover often follows and supersedes it.
 //
 // Where it would open a stream for a volume without a connection, a logged record or a recent
 // request, it seals all streams instead. That volume then costs no commit until its next request.
@@ -48,6 +49,9 @@ class StreamReconciler {
   bool IsUsable(const LogPair& pair) const;
   bool IsConverged() const;
   bool MayDeferCommit() const;
+  bool MayDeferMove() const;
+  // Returns the time until which no stream is opened.
+  TimePoint UpdateDeferral();
 
   void SealObsoleteStreams();
   std::vector<LogPair> SelectPairsToOpen();
@@ -63,6 +67,7 @@ class StreamReconciler {
   AppendQueue& append_queue_;
   TimePoint next_fallback_time_;
   std::optional<TimePoint> deferred_commit_time_;  // Set while no commit is requested for a seal.
+  std::optional<TimePoint> deferred_move_time_;    // Set while MayDeferMove() holds.
 };
 
 }  // namespace spindown::manager

@@ -124,6 +124,26 @@ Task<Result<KeyValue>> JournaledStore::ReadEntry(std::string key, bool is_confir
   co_return entry;
 }
 
+Task<Result<std::vector<KeyValue>>> JournaledStore::GetBatch(std::vector<std::string> keys) {
+  if (const Result<> loaded = co_await LoadGeneration(); !loaded) co_return ForwardError(loaded);
+  std::vector<Revision> journaled_revisions;
+  journaled_revisions.reserve(keys.size());
+  for (const std::string& key : keys) journaled_revisions.push_back(GetJournaledRevision(key));
+  Result<std::vector<KeyValue>> entries = co_await store_.GetBatch(keys);
+  if (!entries) co_return entries;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    // Get distinguishes a stale response from a rollback.
+    if ((*entries)[index].revision < journaled_revisions[index]) {
+      co_return co_await MetadataStore::GetBatch(std::move(keys));
+    }
+  }
+  for (const KeyValue& entry : *entries) {
+    if (rollback_evidence_.is_set()) co_return MakeRollbackError();
+    if (entry.revision != 0) co_await JournalEntry(entry);
+  }
+  co_return entries;
+}
+
 Task<Result<KeyValue>> JournaledStore::Get(std::string key) {
   return ReadEntry(std::move(key), /*is_confirmed=*/false);
 }

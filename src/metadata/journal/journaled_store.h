@@ -24,6 +24,7 @@ class JournaledStore final : public MetadataStore {
 
   Task<Result<KeyValue>> Get(std::string key) override;
   Task<Result<KeyValue>> GetConfirmed(std::string key) override;
+  Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override;
   Task<Result<std::vector<KeyValue>>> List(std::string prefix) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
 
