@@ -234,7 +234,7 @@ class OfficePeak:
                 return is_detected and not status["volume_summary"]["state_counts"]["recovering"]
             return False
 
-        wait_until(are_volumes_serving, "every volume serves", RECOVERY_TIMEOUT_SECONDS, 0.5)
+        wait_until(are_volumes_serving, "every volume serves", RECOVERY_TIMEOUT_SECONDS, 0.1)
 
     def _measure_cold_start(self) -> None:
         self._run_phase("Cold start", self._wait_until_volumes_serve, [0])

@@ -91,11 +91,12 @@ Task<> FailureDetector::AnnounceTerm(const NodeEntry& node, TermAnnouncement& an
 Task<> FailureDetector::MonitorHeartbeats() {
   const Duration overdue_time = GetOverdueTime(environment_.config());
   const Duration interval = environment_.config().controller.failure_timeout / 7;
-  for (TimePoint listening_since;;) {
-    const TimePoint wake_time = environment_.GetTime() + interval;
+  TimePoint listening_since;
+  for (TimePoint wake_time = environment_.GetTime() + interval;;) {
     co_await environment_.clock().SleepUntil(wake_time);
     const TimePoint now = environment_.GetTime();
-    if (now - wake_time > 2 * interval) {
+    const Duration wake_delay = now - std::exchange(wake_time, now + interval);
+    if (wake_delay > 2 * interval) {
       // This process was paused, so the silence is no evidence about the nodes.
       environment_.probes().RecordHit("controller.own_pause_detected");
       listening_since = now;
@@ -104,10 +105,13 @@ Task<> FailureDetector::MonitorHeartbeats() {
     for (auto& [id, node] : cluster_.nodes()) {
       if (!node.is_running()) continue;
       const Duration silence = now - std::max(node.lifecycle.heartbeat_time(), listening_since);
-      if (silence >= GetFailureTimeout(id)) {
+      const Duration remaining_time = GetFailureTimeout(id) - silence;
+      if (remaining_time <= 0s) {
         tasks_.Spawn(ConfirmFailure(node, "no heartbeat within controller.failure_timeout_ms"));
       } else if (silence >= overdue_time) {
         tasks_.Spawn(ProbeNode(node));
+        // Nodes that fall silent together still share a few checks.
+        wake_time = std::min(wake_time, now + std::max(remaining_time, interval / 4));
       }
     }
   }

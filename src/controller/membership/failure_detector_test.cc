@@ -17,6 +17,19 @@ TEST_F(FailureDetectorTest, PausedNodeFailsAndReturns) {
   EXPECT_TRUE(WaitForNodeState(4, NodePowerState::kOn, 1s));
 }
 
+TEST_F(FailureDetectorTest, SilentNodeFailsAtItsTimeoutWhateverThePhaseOfItsHeartbeats) {
+  for (const NodeId id : {2, 3, 4, 5}) {
+    GetServer(id).process().Pause();
+    ASSERT_TRUE(WaitForNodeState(id, NodePowerState::kFailed, 2100ms));
+    const NodeLifecycle& lifecycle = GetLeader().cluster().GetNode(id).lifecycle;
+    const Duration silence = lifecycle.state_change_time() - lifecycle.heartbeat_time();
+    EXPECT_GE(silence, 1750ms);
+    EXPECT_LE(silence, 1815ms);
+    GetServer(id).process().Resume();
+    world.RunFor(1min);
+  }
+}
+
 TEST_F(FailureDetectorTest, PauseOfTheControllerFailsNoNode) {
   for (const auto& controller : controllers) controller->process.Pause();
   world.RunFor(30s);

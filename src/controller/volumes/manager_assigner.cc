@@ -15,6 +15,8 @@ constexpr Duration kRecoverySlotTimeout = 2s;
 constexpr Duration kRetryDelay = 250ms;
 // A failover waits this long for a plan that knows of the failure, which chooses a better node.
 constexpr Duration kPlanTimeout = 200ms;
+// With this many volumes that plan takes longer, so a failover does not wait.
+constexpr size_t kMinSlowPlanVolumeCount = 20'000;
 // Model time. A second move right after a failover would interrupt the volume again.
 constexpr Duration kUnplannedManagerHoldTime = 2min;
 constexpr uint32_t kMaxStopCount = 6;
@@ -200,12 +202,15 @@ bool ManagerAssigner::IsManagerHealthy(const VolumeEntry& volume) const {
 bool ManagerAssigner::IsPlanLate(const VolumeEntry& volume) const {
   const NodeEntry* const node = cluster_.FindNode(volume.epoch.manager);
   return node != nullptr && !node->is_running() &&
-         environment_.GetTime() - node->lifecycle.state_change_time() >= kPlanTimeout;
+         (cluster_.volumes().size() >= kMinSlowPlanVolumeCount ||
+          environment_.GetTime() - node->lifecycle.state_change_time() >= kPlanTimeout);
 }
 
 // Returns 0 if no node qualifies. One without managers may belong to the shed reserve.
 NodeId ManagerAssigner::SelectUnplannedManager(Round& round) const {
-  std::optional<std::tuple<bool, uint32_t, NodeId>> best;
+  const TimePoint overdue_time =
+      environment_.GetTime() - (2 * environment_.config().node.heartbeat_interval);
+  std::optional<std::tuple<bool, bool, uint32_t, NodeId>> best;
   for (const auto& [id, node] : cluster_.nodes()) {
     if (node.power_state() != NodePowerState::kOn || !node.is_known_to_peers ||
         node.observation.is_partitioned || node.observation.is_slow ||
@@ -214,12 +219,14 @@ NodeId ManagerAssigner::SelectUnplannedManager(Round& round) const {
       continue;
     }
     const bool is_core = std::ranges::binary_search(planner_.plan().roles.core_nodes, id);
-    const std::tuple rank(!is_core, node.manager_count + round.added_counts[id], id);
+    // A node whose heartbeat is overdue may be on the machine that has failed.
+    const std::tuple rank(node.lifecycle.heartbeat_time() < overdue_time, !is_core,
+                          node.manager_count + round.added_counts[id], id);
     if (!best || rank < *best) best = rank;
   }
   if (!best) return 0;
-  ++round.added_counts[std::get<2>(*best)];
-  return std::get<2>(*best);
+  ++round.added_counts[std::get<3>(*best)];
+  return std::get<3>(*best);
 }
 
 bool ManagerAssigner::SelectAssignment(const VolumeEntry& volume, Round& round) {
