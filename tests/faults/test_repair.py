@@ -1,7 +1,10 @@
 """Repairs from several partners under recorded load, and the space that is reserved for them."""
 
+import itertools
 import random
 import shutil
+
+import pytest
 
 from harness.cluster import MIB
 from harness.faults import get_data_directory, inject_fault, wait_for_redundancy
@@ -67,3 +70,24 @@ def test_volumes_leave_space_for_the_repair_of_a_server(start_cluster):
 
     cluster.run("config", "set", "policy.reserve_repair_space=false")
     wait_until(lambda: cluster.run(*command, exit_code=None).returncode == 0, "the creation")
+
+
+class RepairDoesNotFit(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RepairDoesNotFit, reason="repair-reserve-is-unusable")
+def test_reserve_fits_the_repair_of_the_server_that_was_filled_last(start_cluster):
+    settings = {"disk.capacity": "1G", "disk.log_capacity": "64M"}
+    cluster = start_cluster(nodes=8, disks_per_node=1, settings=settings)
+    for index in itertools.count():
+        command = ("volume", "create", f"v{index}", "--size", "256M", "--no-wait")
+        if (result := cluster.run(*command, exit_code=None)).returncode != 0:
+            break
+    assert "policy.reserve_repair_space=false" in result.stderr
+
+    cluster.kill_process("n08")
+    result = cluster.run("node", "remove", "n08", "--destroyed", exit_code=None)
+    if "does not fit" in result.stderr:
+        raise RepairDoesNotFit(result.stderr)
+    assert result.returncode == 0, result.stderr
