@@ -140,7 +140,8 @@ class FlowDisk {
   double appended_size_ = 0;
   double live_log_size_ = 0;
   double log_fill_fraction_ = 0;
-  uint32_t full_step_count_ = 0;  // The latest steps that have all ended above the replacement fill.
+  uint32_t full_step_count_ =
+      0;  // The latest steps that have all ended above the replacement fill.
 
   // One for each home, oldest first. The scrub treats the homes as equal in size.
   std::deque<WallTime> verified_times_;
