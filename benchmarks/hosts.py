@@ -20,6 +20,7 @@ PORT_OFFSETS = {
     "controller": 2,
     "bmc": 3,
     "etcd": 4,
+    "etcd-proxy": 6,
     "echo": 9,
     "node": 10,
 }
@@ -43,7 +44,8 @@ def build_parser(description: str) -> argparse.ArgumentParser:
         "--credentials",
         required=True,
         type=Path,
-        help="from `credentials create`, with each address as --controller and as --client",
+        help="from `credentials create`, with each address as --controller and as --client; "
+        "if each is also a --gateway, the gateways use those certificates and etcd's proxies",
     )
     parser.add_argument("--base-port", type=int, default=10809, help="first of the used ports")
     parser.add_argument("--nodes-per-host", type=int, default=1)
@@ -65,6 +67,7 @@ class Host:
         )
         self._options = options
         self._directory: Path = options.dir.resolve()
+        self._uses_gateway_certificates = (options.credentials / "gateways").exists()
         self._has_data = self._directory.exists()
 
     @contextmanager
@@ -119,6 +122,8 @@ class Host:
                 *([] if self._has_data else ["--bootstrap"]),
                 *(["--allow-single-member"] if len(members) == 1 else []),
             ]
+            if self._uses_gateway_certificates:
+                yield "etcd-proxy", [f"--etcd=https://{address}:{self.ports['etcd']}"]
         if address in self.controller_hosts:
             yield "controller", [
                 f"--api-listen={address}:{self.ports['api']}",
@@ -130,11 +135,14 @@ class Host:
                 self._define_node(index, member_arguments)
             yield "bmc", [f"--dir={self._directory}/bmc", *setting_arguments]
         if address in self.gateway_hosts:
-            yield "gateway", member_arguments
+            port = self.ports["etcd-proxy" if self._uses_gateway_certificates else "etcd"]
+            urls = ",".join(f"https://{host}:{port}" for host in self._options.control)
+            yield "gateway", [f"--etcd={urls}", *setting_arguments]
 
     def _build_command(self, role: str, arguments: list[str], index: int = 0) -> list[str]:
         listen = f"--listen={self._options.address}:{self.ports[role] + index}"
-        credentials = f"--credentials={self._options.credentials}/hosts/{self._options.address}"
+        kind = "gateways" if role == "gateway" and self._uses_gateway_certificates else "hosts"
+        credentials = f"--credentials={self._options.credentials}/{kind}/{self._options.address}"
         return [str(BINARY), "daemon", role, listen, credentials, *arguments]
 
     def _define_node(self, index: int, member_arguments: list[str]) -> None:

@@ -17,7 +17,17 @@ from harness.cluster import JsonObject
 
 TARGET_MICROSECONDS = 20_000
 DISK_SOURCES = ("home", "home_with_appends", "log", "stopped_disk")
-CORE_USES = ("node", "gateway", "client", "bmc", "etcd", "controller", "idle", "steal")
+CORE_USES = (
+    "node",
+    "gateway",
+    "client",
+    "bmc",
+    "etcd",
+    "etcd-proxy",
+    "controller",
+    "idle",
+    "steal",
+)
 SLOWEST_HOST_COUNT = 5
 
 

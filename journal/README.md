@@ -130,6 +130,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [Exports over NVMe/TCP and iSCSI](kernel-targets.md)
 - [Online settings](online-settings.md)
 - [Renewable credentials](renewable-credentials.md)
+- [A gateway's certificate](gateway-certificate.md)
 - [Ports and process identity of a single-host cluster](single-host-cluster.md)
 - [Following the operator's guide on real hosts](operator-trial.md)
 

@@ -2,8 +2,8 @@
 # Runs `spindown daemon ROLE ARGUMENT...` as a systemd service, now and after each boot.
 set -euo pipefail
 
-if [[ ! ${1-} =~ ^(node|controller|gateway|bmc|etcd)$ ]]; then
-  echo "Usage: spindown-enable node|controller|gateway|bmc|etcd ARGUMENT..." >&2
+if [[ ! ${1-} =~ ^(node|controller|gateway|bmc|etcd|etcd-proxy)$ ]]; then
+  echo "Usage: spindown-enable node|controller|gateway|bmc|etcd|etcd-proxy ARGUMENT..." >&2
   echo "The arguments are those of \`spindown daemon ROLE\`, without --credentials." >&2
   exit 2
 fi
@@ -18,7 +18,7 @@ if [[ $EUID -ne 0 ]]; then
   exit 1
 fi
 if [[ ! -d /etc/spindown/credentials ]]; then
-  echo "spindown-enable: copy this host's directory from \`spindown credentials create --host\`" \
+  echo "spindown-enable: copy this host's directory from \`spindown credentials create\`" \
     "to /etc/spindown/credentials" >&2
   exit 1
 fi

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "base/result_macros.h"
 #include "cli/daemon.h"
 #include "deployment/credential_issuer.h"
@@ -14,6 +16,7 @@ struct CredentialsOptions {
   std::string directory;
   std::vector<std::string> controllers;
   std::vector<std::string> hosts;
+  std::vector<std::string> gateways;
   std::vector<std::string> clients;
 };
 
@@ -39,6 +42,12 @@ Result<> CreateCredentials(const CredentialsOptions& options) {
       fmt::print("{}\n", directory.string());
     }
   }
+  for (const std::string& names : options.gateways) {
+    SPINDOWN_ASSIGN_OR_RETURN(
+        const auto directory,
+        CreateGatewayCredentials(options.directory, absl::StrSplit(names, ',')));
+    fmt::print("{}\n", directory.string());
+  }
   for (const std::string& name : options.clients) {
     SPINDOWN_ASSIGN_OR_RETURN(const auto directory,
                               CreateClientCredentials(options.directory, name));
@@ -49,12 +58,13 @@ Result<> CreateCredentials(const CredentialsOptions& options) {
 
 Result<> RenewCertificates(const RenewOptions& options) {
   SPINDOWN_ASSIGN_OR_RETURN(const auto renewals, RenewCredentials(options.directory));
-  if (options.metadata.endpoints.empty() || renewals.empty()) {
+  const auto first_host = std::ranges::find_if(
+      renewals, [](const auto& entry) { return !entry.first.starts_with(kGatewayNamePrefix); });
+  if (options.metadata.endpoints.empty() || first_host == renewals.end()) {
     fmt::print("Renewed all certificates. Copy the directories of the hosts and the clients.\n");
     return {};
   }
-  const auto host_directory =
-      std::filesystem::path(options.directory) / "hosts" / renewals.begin()->first;
+  const auto host_directory = GetHostDirectory(options.directory, first_host->first);
   SPINDOWN_ASSIGN_OR_RETURN(const auto credentials, DaemonCredentials::Load(host_directory));
   EventLoop loop;
   SPINDOWN_ASSIGN_OR_RETURN(const auto metadata, options.metadata.Connect(loop, credentials));
@@ -89,9 +99,16 @@ void AddCreateCommand(Command group) {
                           "certificates, and print the directories.");
   CredentialsOptions& options = command.BindAction(CreateCredentials);
   AddDirectoryOption(command, options.directory);
-  command.AddOption("--host", options.hosts, "DNS names and IP addresses of one cluster host.")
+  command
+      .AddOption("--host", options.hosts,
+                 "DNS names and IP addresses of one host of nodes or etcd.")
       .SetValueName("NAME[,NAME]");
   command.AddOption("--controller", options.controllers, "Like --host, and with the API tokens.")
+      .SetValueName("NAME[,NAME]");
+  command
+      .AddOption("--gateway", options.gateways,
+                 "Likewise for a host that runs only gateways, such as a hypervisor. Its "
+                 "certificate opens the volumes, and neither etcd nor the control of the cluster.")
       .SetValueName("NAME[,NAME]");
   command.AddOption("--client", options.clients, "Name of an NBD client.").SetValueName("NAME");
 }

@@ -118,6 +118,14 @@ void AddEtcdDaemon(Command group) {
                   "Bootstrap with one member. A rollback of its disk can then cause stale reads.");
 }
 
+void AddEtcdProxyDaemon(Command group) {
+  Command command = group.AddSubcommand(
+      "etcd-proxy", "Serve one etcd member to gateways, with only the operations that they need.");
+  auto& options = command.BindAction(RunEtcdProxyDaemon);
+  AddListenerOptions(command, options, "Address for gateways, which name it in their --etcd.");
+  options.metadata.AddTo(command).Require();
+}
+
 }  // namespace
 
 void AddDaemonCommand(Command root) {
@@ -127,6 +135,7 @@ void AddDaemonCommand(Command root) {
   AddGatewayDaemon(group);
   AddBmcDaemon(group);
   AddEtcdDaemon(group);
+  AddEtcdProxyDaemon(group);
 }
 
 }  // namespace spindown

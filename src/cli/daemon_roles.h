@@ -60,5 +60,6 @@ Result<> RunControllerDaemon(const ControllerDaemonOptions& options);
 Result<> RunGatewayDaemon(const GatewayDaemonOptions& options);
 Result<> RunBmcDaemon(const BmcDaemonOptions& options);
 Result<> RunEtcdDaemon(const EtcdDaemonOptions& options);
+Result<> RunEtcdProxyDaemon(const DaemonOptions& options);
 
 }  // namespace spindown

@@ -26,7 +26,7 @@ Result<CertificateExpiryRecord> InspectDirectory(const fs::path& directory) {
   CertificateExpiryRecord record{.expiry_time = WallTime::max()};
   for (const std::string_view role : {kMemberRole, kAuthorityRole, kClientAuthorityRole}) {
     const fs::path path = GetCertificatePath(directory, role);
-    if (role == kClientAuthorityRole && !fs::exists(path)) continue;  // Only a gateway needs it.
+    if (role == kClientAuthorityRole && !fs::exists(path)) continue;
     SPINDOWN_ASSIGN_OR_RETURN(const std::string certificate, ReadFile(path));
     SPINDOWN_ASSIGN_OR_RETURN(const CertificateInfo info, InspectCertificate(certificate));
     if (role == kMemberRole) record.host = info.common_name;
@@ -46,11 +46,13 @@ Result<> InstallCertificate(const fs::path& directory, std::string_view role,
   return WritePrivateFile(path, renewal);
 }
 
-Result<> InstallRenewal(const fs::path& directory, const CertificateRenewalRecord& renewal) {
+Result<> InstallRenewal(const fs::path& directory, std::string_view host,
+                        const CertificateRenewalRecord& renewal) {
   SPINDOWN_RETURN_IF_ERROR(
       InstallCertificate(directory, kAuthorityRole, kAuthorityRole, renewal.authority));
-  SPINDOWN_RETURN_IF_ERROR(
-      InstallCertificate(directory, kMemberRole, kAuthorityRole, renewal.member));
+  const std::string_view issuer_role =
+      host.starts_with(kGatewayNamePrefix) ? kClientAuthorityRole : kAuthorityRole;
+  SPINDOWN_RETURN_IF_ERROR(InstallCertificate(directory, kMemberRole, issuer_role, renewal.member));
   return InstallCertificate(directory, kClientAuthorityRole, kClientAuthorityRole,
                             renewal.client_authority);
 }
@@ -72,7 +74,7 @@ Task<> SynchronizeCertificates(fs::path directory, std::string host, MetadataSto
                                Runtime& runtime) {
   for (;; co_await runtime.model_clock.SleepFor(kCheckInterval)) {
     if (const auto renewal = co_await GetRecord<CertificateRenewalRecord>(metadata, host)) {
-      const Result<> installed = InstallRenewal(directory, renewal->record);
+      const Result<> installed = InstallRenewal(directory, host, renewal->record);
       if (!installed) spdlog::warn("cannot renew a certificate: {}", installed.error().message);
     }
     if (Result<CertificateExpiryRecord> report = InspectDirectory(directory)) {

@@ -18,10 +18,14 @@ inline constexpr std::array kSecretFiles = {kAdministratorTokenFile, kPowerToken
                                             kReadOnlyTokenFile, kBmcPasswordFile};
 
 inline constexpr std::string_view kAuthorityRole = "ca";
-// etcd admits every certificate of the cluster's authority, so NBD clients need another one.
+// etcd admits every certificate of the cluster's authority, so NBD clients and gateways need
+// another one.
 inline constexpr std::string_view kClientAuthorityRole = "client-ca";
 inline constexpr std::string_view kMemberRole = "member";
 inline constexpr std::string_view kClientRole = "client";
+
+// Starts the common name of a gateway's certificate. No host or NBD client has a '/' in its name.
+inline constexpr std::string_view kGatewayNamePrefix = "gateway/";
 
 // The host whose certificate secures the etcd of a private single-host cluster.
 inline constexpr const char* kPrivateEtcdHost = "private-etcd.spindown.invalid";
@@ -29,6 +33,11 @@ inline constexpr const char* kPrivateEtcdHost = "private-etcd.spindown.invalid";
 inline std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
                                               std::string_view host_name) {
   return directory / "hosts" / host_name;
+}
+
+inline std::filesystem::path GetGatewayDirectory(const std::filesystem::path& directory,
+                                                 std::string_view host_name) {
+  return directory / "gateways" / host_name;
 }
 
 // Exists in the administrator's directory during the rotation of the secret in `file_name`.

@@ -1,5 +1,6 @@
 #include "deployment/credential_issuer.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -93,6 +94,16 @@ std::vector<fs::path> ListHostCopies(const fs::path& directory, const std::strin
   return paths;
 }
 
+Result<> CheckHostNames(const std::vector<std::string>& host_names) {
+  for (const std::string& name : host_names) {
+    SPINDOWN_RETURN_IF_ERROR(CheckName("host", name, "._-:"));
+    if (absl::EqualsIgnoreCase(name, std::string(kMemberDnsName))) {
+      return MakeError(ErrorCode::kInvalidArgument, "the host name {} is reserved", name);
+    }
+  }
+  return {};
+}
+
 Result<> RemoveSecret(const fs::path& path) {
   if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeFileError("remove", path);
   return {};
@@ -118,9 +129,7 @@ Result<> CreateClusterCredentials(const fs::path& directory) {
 
 Result<fs::path> CreateHostCredentials(const fs::path& directory,
                                        std::vector<std::string> host_names, bool is_controller) {
-  for (const std::string& name : host_names) {
-    SPINDOWN_RETURN_IF_ERROR(CheckName("host", name, "._-:"));
-  }
+  SPINDOWN_RETURN_IF_ERROR(CheckHostNames(host_names));
   fs::path host_directory = GetHostDirectory(directory, host_names.at(0));
   host_names.emplace_back(kMemberDnsName);
   SPINDOWN_ASSIGN_OR_RETURN(const KeyPair authority, LoadAuthority(directory, kAuthorityRole));
@@ -139,6 +148,28 @@ Result<fs::path> CreateHostCredentials(const fs::path& directory,
     }
   }
   return host_directory;
+}
+
+Result<fs::path> CreateGatewayCredentials(const fs::path& directory,
+                                          std::vector<std::string> host_names) {
+  SPINDOWN_RETURN_IF_ERROR(CheckHostNames(host_names));
+  constexpr size_t kMaxNameSize = 64 - kGatewayNamePrefix.size();  // X.509 limits a common name.
+  if (host_names.at(0).size() > kMaxNameSize) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "the first name of gateway {} has over {} characters; list a shorter one first",
+        host_names.front(), kMaxNameSize);
+  }
+  fs::path gateway_directory = GetGatewayDirectory(directory, host_names.front());
+  const std::string common_name = fmt::format("{}{}", kGatewayNamePrefix, host_names.front());
+  host_names.emplace_back(kGatewayDnsName);
+  SPINDOWN_ASSIGN_OR_RETURN(const KeyPair authority,
+                            LoadAuthority(directory, kClientAuthorityRole));
+  SPINDOWN_ASSIGN_OR_RETURN(const KeyPair gateway,
+                            IssueCertificate(authority, common_name, host_names));
+  SPINDOWN_RETURN_IF_ERROR(SaveKeyPair(gateway, gateway_directory, kMemberRole));
+  SPINDOWN_RETURN_IF_ERROR(CopyAuthoritiesToHost(directory, gateway_directory));
+  return gateway_directory;
 }
 
 Result<fs::path> CreateClientCredentials(const fs::path& directory,
@@ -163,12 +194,17 @@ Result<std::map<std::string, CertificateRenewalRecord>> RenewCredentials(
     SPINDOWN_RETURN_IF_ERROR(CopyAuthoritiesToClient(directory, client_directory));
   }
   std::map<std::string, CertificateRenewalRecord> renewals;
-  for (const fs::path& host_directory : ListSubdirectories(directory / "hosts")) {
-    SPINDOWN_ASSIGN_OR_RETURN(const std::string member,
-                              RenewFile(host_directory, kMemberRole, authority));
-    SPINDOWN_RETURN_IF_ERROR(CopyAuthoritiesToHost(directory, host_directory));
-    renewals[host_directory.filename()] = {member, authority.certificate,
-                                           client_authority.certificate};
+  for (const bool is_gateway : {false, true}) {
+    for (const fs::path& path :
+         ListSubdirectories(directory / (is_gateway ? "gateways" : "hosts"))) {
+      SPINDOWN_ASSIGN_OR_RETURN(
+          const std::string member,
+          RenewFile(path, kMemberRole, is_gateway ? client_authority : authority));
+      SPINDOWN_RETURN_IF_ERROR(CopyAuthoritiesToHost(directory, path));
+      const std::string common_name =
+          fmt::format("{}{}", is_gateway ? kGatewayNamePrefix : "", path.filename().string());
+      renewals[common_name] = {member, authority.certificate, client_authority.certificate};
+    }
   }
   return renewals;
 }

@@ -22,12 +22,18 @@ Result<std::filesystem::path> CreateHostCredentials(const std::filesystem::path&
                                                     std::vector<std::string> host_names,
                                                     bool is_controller);
 
+// Likewise for a host that runs only gateways. Its certificate opens neither etcd nor a BMC, and
+// only the calls in connectivity/gateway_permissions.h.
+Result<std::filesystem::path> CreateGatewayCredentials(const std::filesystem::path& directory,
+                                                       std::vector<std::string> host_names);
+
 // Creates the credentials of an NBD client, with the file names that QEMU and libnbd expect.
 // Returns their subdirectory.
 Result<std::filesystem::path> CreateClientCredentials(const std::filesystem::path& directory,
                                                       const std::string& client_name);
 
-// Extends every certificate, and changes no key. Returns those of each host, by its name.
+// Extends every certificate, and changes no key. Returns those of each host and gateway, by
+// their common name.
 Result<std::map<std::string, CertificateRenewalRecord>> RenewCredentials(
     const std::filesystem::path& directory);
 

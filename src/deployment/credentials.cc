@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/result_macros.h"
+#include "deployment/certificates.h"
 #include "http/http_message.h"
 #include "runtime/posix/address.h"
 
@@ -62,6 +63,15 @@ Result<> CheckOriginIsSecure(const std::string& origin) {
 }
 
 Result<DaemonCredentials> DaemonCredentials::Load(const fs::path& directory) {
+  Result<DaemonCredentials> credentials = LoadForGateway(directory);
+  if (!credentials || !credentials->has_gateway_certificate_) return credentials;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{} holds a gateway's certificate, which only `daemon gateway` can use; pass a "
+                   "directory from `spindown credentials create --host`",
+                   directory.string());
+}
+
+Result<DaemonCredentials> DaemonCredentials::LoadForGateway(const fs::path& directory) {
   DaemonCredentials credentials;
   credentials.directory_ = directory;
   if (directory.empty()) return credentials;
@@ -69,6 +79,9 @@ Result<DaemonCredentials> DaemonCredentials::Load(const fs::path& directory) {
   if (const TlsFiles files = credentials.GetTlsFiles(); fs::exists(files.certificate)) {
     SPINDOWN_ASSIGN_OR_RETURN(credentials.tls_, TlsContext::Load(files));
     credentials.certificate_directory_ = directory;
+    SPINDOWN_ASSIGN_OR_RETURN(const std::string certificate, ReadFile(files.certificate));
+    SPINDOWN_ASSIGN_OR_RETURN(const CertificateInfo info, InspectCertificate(certificate));
+    credentials.has_gateway_certificate_ = info.common_name.starts_with(kGatewayNamePrefix);
   } else if (const fs::path host = GetHostDirectory(directory, kPrivateEtcdHost);
              fs::exists(host)) {
     struct stat status{};
@@ -85,7 +98,12 @@ Result<DaemonCredentials> DaemonCredentials::Load(const fs::path& directory) {
   return credentials;
 }
 
-TlsFiles DaemonCredentials::GetTlsFiles() const { return GetRoleFiles(directory_, kMemberRole); }
+TlsFiles DaemonCredentials::GetTlsFiles() const {
+  TlsFiles files = GetRoleFiles(directory_, kMemberRole);
+  const fs::path client_authority = GetCertificatePath(directory_, kClientAuthorityRole);
+  if (fs::exists(client_authority)) files.gateway_ca_certificate = client_authority;
+  return files;
+}
 
 Result<TlsContext> DaemonCredentials::LoadNbdServerContext() const {
   TlsFiles files = GetTlsFiles();

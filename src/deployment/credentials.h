@@ -26,12 +26,17 @@ Result<std::vector<std::string>> ReadValidSecrets(const std::filesystem::path& d
 // Fails with kInvalidArgument unless `origin` uses https, or http on loopback.
 Result<> CheckOriginIsSecure(const std::string& origin);
 
-// The credentials with which a daemon runs. It uses TLS if and only if they are those of a host.
+// The credentials with which a daemon runs. It uses TLS if and only if they are those of a host
+// or a gateway.
 class DaemonCredentials {
  public:
-  // An empty `directory` yields credentials without TLS and without secrets.
+  // An empty `directory` yields credentials without TLS and without secrets. Those of a gateway
+  // fail with kInvalidArgument.
   static Result<DaemonCredentials> Load(const std::filesystem::path& directory);
+  // Also accepts those.
+  static Result<DaemonCredentials> LoadForGateway(const std::filesystem::path& directory);
 
+  bool has_gateway_certificate() const { return has_gateway_certificate_; }
   const std::filesystem::path& directory() const { return directory_; }
   const std::optional<TlsContext>& tls() const { return tls_; }
   // Differs from tls() if the directory has credentials from the authority of an external etcd,
@@ -56,6 +61,7 @@ class DaemonCredentials {
   std::optional<TlsContext> tls_;
   std::optional<TlsContext> etcd_tls_;
   std::optional<uid_t> cluster_owner_;
+  bool has_gateway_certificate_ = false;
 };
 
 }  // namespace spindown

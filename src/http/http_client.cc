@@ -10,12 +10,14 @@
 namespace spindown {
 namespace {
 
-constexpr size_t kMaxIdleConnectionsPerOrigin = 32;
-
 class PooledHttpClient final : public HttpClient {
  public:
-  PooledHttpClient(EventLoop& loop, std::optional<TlsContext> tls, Duration first_idle_timeout)
-      : loop_(loop), tls_(std::move(tls)), first_idle_timeout_(first_idle_timeout) {}
+  PooledHttpClient(EventLoop& loop, std::optional<TlsContext> tls, Duration first_idle_timeout,
+                   size_t max_idle_count)
+      : loop_(loop),
+        tls_(std::move(tls)),
+        first_idle_timeout_(first_idle_timeout),
+        max_idle_count_(max_idle_count) {}
 
   Task<Result<HttpResponse>> Send(std::string origin, HttpRequest request,
                                   Duration timeout) override {
@@ -63,7 +65,7 @@ class PooledHttpClient final : public HttpClient {
 
   void ReleaseConnection(const std::string& origin, HttpConnection connection) {
     std::vector<HttpConnection>& pool = idle_connections_[origin];
-    if (!connection.is_persistent() || pool.size() >= kMaxIdleConnectionsPerOrigin) return;
+    if (!connection.is_persistent() || pool.size() >= max_idle_count_) return;
     connection.stream().SetDeadline(loop_.clock().GetTime() +
                                     (pool.empty() ? first_idle_timeout_ : kIdleTimeout));
     pool.push_back(std::move(connection));
@@ -72,6 +74,7 @@ class PooledHttpClient final : public HttpClient {
   EventLoop& loop_;
   std::optional<TlsContext> tls_;
   Duration first_idle_timeout_;
+  size_t max_idle_count_;  // For each origin.
   std::map<std::string, std::vector<HttpConnection>> idle_connections_;
   TaskScope exchanges_;
 };
@@ -79,8 +82,9 @@ class PooledHttpClient final : public HttpClient {
 }  // namespace
 
 std::unique_ptr<HttpClient> HttpClient::Create(EventLoop& loop, std::optional<TlsContext> tls,
-                                               Duration first_idle_timeout) {
-  return std::make_unique<PooledHttpClient>(loop, std::move(tls), first_idle_timeout);
+                                               Duration first_idle_timeout, size_t max_idle_count) {
+  return std::make_unique<PooledHttpClient>(loop, std::move(tls), first_idle_timeout,
+                                            max_idle_count);
 }
 
 }  // namespace spindown

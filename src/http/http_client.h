@@ -21,9 +21,10 @@ class HttpClient {
   static constexpr Duration kIdleTimeout = 30s;
 
   // An https origin requires `tls`. One idle connection to each origin stays open for
-  // `first_idle_timeout`, and the others for kIdleTimeout.
+  // `first_idle_timeout`, and the others, up to `max_idle_count`, for kIdleTimeout.
   static std::unique_ptr<HttpClient> Create(EventLoop& loop, std::optional<TlsContext> tls,
-                                            Duration first_idle_timeout = kIdleTimeout);
+                                            Duration first_idle_timeout = kIdleTimeout,
+                                            size_t max_idle_count = 32);
   virtual ~HttpClient() = default;
 
   // Sends `request` at most once, and returns the response whatever its status. After kUnavailable

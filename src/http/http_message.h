@@ -20,6 +20,8 @@ struct HttpRequest {
   std::string body;
   // Set by the server. True once the client has closed its connection. It may outlive the server.
   std::function<bool()> is_cancelled = [] { return false; };
+  // Set by the server: the common name of the client's verified certificate, or empty.
+  std::string client_name;
 };
 
 struct HttpResponse {

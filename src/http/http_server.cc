@@ -38,11 +38,14 @@ class TcpHttpServer final : public HttpServer {
     if (options_.tls) {
       if (!co_await stream.AcceptTls(*options_.tls, options_.client_authentication)) co_return;
     }
+    Duration request_timeout = options_.io_timeout;
     do {
-      RestartTimeout(stream);
+      stream.SetDeadline(clock_.GetTime() + request_timeout);
+      request_timeout = options_.keep_alive_timeout.value_or(options_.io_timeout);
       Result<HttpRequest> request = co_await connection.ReadRequest(options_.max_body_size);
       if (!request) co_return co_await RejectRequest(connection, request.error());
       stream.SetDeadline(TimePoint::max());
+      request->client_name = stream.GetPeerName();
       request->is_cancelled = [weak_stream = std::weak_ptr(shared_stream)] {
         const std::shared_ptr<ByteStream*> locked_stream = weak_stream.lock();
         return !locked_stream || !(*locked_stream)->IsOpen();

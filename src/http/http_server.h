@@ -22,6 +22,8 @@ struct HttpServerOptions {
   uint64_t max_body_size = kMiB;
   // Bounds the wait for each complete request, and the sending of each response.
   Duration io_timeout = 60s;
+  // If set, it replaces `io_timeout` for each request after the first of a connection.
+  std::optional<Duration> keep_alive_timeout;
   // Builds the response to a malformed or oversized request.
   HttpResponse (*make_rejection)(unsigned status,
                                  const std::string& message) = MakePlainTextRejection;

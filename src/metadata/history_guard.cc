@@ -225,7 +225,10 @@ Task<Result<std::string>> HistoryGuard::ReportHistoryEnd() {
     transaction.comparisons.push_back({(*current)[index].key, (*current)[index].revision});
   }
   const Result<Revision> committed = co_await store_.Commit(std::move(transaction));
-  if (!committed) co_return ForwardError(committed);
+  // A gateway's certificate does not permit this record. That gateway only stops itself.
+  if (!committed && !HasError(committed, ErrorCode::kPermissionDenied)) {
+    co_return ForwardError(committed);
+  }
   co_return rollback.FormatRefusal();
 }
 

@@ -46,7 +46,8 @@ class HistoryGuard final : public MetadataStore {
                             const std::vector<KeyValue>& relayed);
 
   // Completes, with kPermissionDenied, once the history has ended and the store belongs to this
-  // cluster. If that store was rolled back, it has a RollbackRecord by then.
+  // cluster. If that store was rolled back, it has a RollbackRecord by then, unless this
+  // process may not write one.
   Task<Result<>> WaitForHistoryEnd();
   // Accepts any history again. The caller must have cancelled its operations, and must discard
   // everything that it has read.

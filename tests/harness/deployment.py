@@ -13,7 +13,8 @@ from harness.commands import BINARY, run_spindown
 from harness.waiting import wait_until
 
 HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
-PORT_OFFSETS = {"gateway": 0, "node": 1, "controller": 2, "api": 3, "bmc": 4, "etcd": 5, "peer": 6}
+# An etcd member's peers use the port after that of its clients.
+PORT_NAMES = ("gateway", "node", "controller", "api", "bmc", "etcd", "peer", "etcd-proxy")
 
 
 class Deployment(ExitStack):
@@ -26,10 +27,14 @@ class Deployment(ExitStack):
         self.etcd_option = "--etcd=" + ",".join(self.get_url(host, "etcd") for host in HOSTS)
         # etcd checks a peer's source address, which is 127.0.0.1 for every loopback connection.
         hosts = [f"--controller={host},127.0.0.1" for host in HOSTS]
+        hosts.append(f"--gateway={HOSTS[0]}")
         run_spindown("credentials", "create", "--dir", self.credentials, *hosts, "--client=vm1")
+        self.gateway_credentials = self.credentials / "gateways" / HOSTS[0]
+        # The last process that was started for each host and role.
+        self.daemons: dict[tuple[str, str], subprocess.Popen[bytes]] = {}
 
     def get_address(self, host: str, role: str) -> str:
-        return f"{host}:{self.base_port + PORT_OFFSETS[role]}"
+        return f"{host}:{self.base_port + PORT_NAMES.index(role)}"
 
     def get_url(self, host: str, role: str) -> str:
         return f"https://{self.get_address(host, role)}"
@@ -51,7 +56,27 @@ class Deployment(ExitStack):
     def start_daemon(
         self, host: str, role: str, *arguments: str, stderr: IO[str] | None = None
     ) -> "subprocess.Popen[bytes]":
-        return self.start_process(*self.build_command(host, role, *arguments), stderr=stderr)
+        command = self.build_command(host, role, *arguments)
+        self.daemons[host, role] = self.start_process(*command, stderr=stderr)
+        return self.daemons[host, role]
+
+    def start_restricted_gateway(
+        self, *arguments: str, etcd_role: str = "etcd-proxy", stderr: IO[str] | None = None
+    ) -> None:
+        """Start a gateway on the first host, with a gateway's certificate."""
+        options = [
+            f"--listen={self.get_address(HOSTS[0], 'gateway')}",
+            f"--credentials={self.gateway_credentials}",
+            "--etcd=" + ",".join(self.get_url(host, etcd_role) for host in HOSTS),
+        ]
+        command = [str(BINARY), "daemon", "gateway", *options, *arguments]
+        self.daemons[HOSTS[0], "gateway"] = self.start_process(*command, stderr=stderr)
+
+    def start_etcd_proxies(self, *arguments: str) -> None:
+        for host in HOSTS:
+            self.start_daemon(
+                host, "etcd-proxy", f"--etcd={self.get_url(host, 'etcd')}", *arguments
+            )
 
     def start_etcd(self) -> None:
         members = "--members=" + ",".join(self.etcd_addresses)
@@ -65,12 +90,14 @@ class Deployment(ExitStack):
         shared = [self.etcd_option, *settings, *arguments]
         for host in HOSTS:
             api = f"--api-listen={self.get_address(host, 'api')}"
-            self.start_daemon(host, "controller", api, *shared, *controller_flags)
+            history = f"--dir={self.directory}/controllers/{host}"
+            self.start_daemon(host, "controller", api, history, *shared, *controller_flags)
             bmc = f"--bmc-url={self.get_url(host, 'bmc')}/redfish/v1/Systems/1"
             node = [f"--dir={self.directory}/nodes/{host}", f"--rack={host}", bmc, *shared]
             server = [f"--dir={self.directory}/bmc/{host}", *settings, "--"]
             self.start_daemon(host, "bmc", *server, *self.build_command(host, "node", *node))
-        self.start_daemon(HOSTS[0], "gateway", *shared)
+        self.start_etcd_proxies(*(word for word in arguments if word.startswith("--etcd-prefix=")))
+        self.start_restricted_gateway(*settings, *arguments)
         wait_until(lambda: self.count_running_nodes() == len(HOSTS), "every node has joined")
 
     def run_client(self, *arguments: object, exit_code: int | None = 0) -> JsonObject:

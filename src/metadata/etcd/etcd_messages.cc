@@ -75,8 +75,7 @@ json BuildTransactionRequest(const Transaction& transaction, const std::string& 
   for (const auto& [key, value] : transaction.puts) {
     const std::string full_key = key_prefix + key;
     operations.emplace_back()["request_put"] = {
-        {"key", Base64Escape(full_key)},
-        {"value", Base64Escape(value + FormatChecksum(full_key, value))}};
+        {"key", Base64Escape(full_key)}, {"value", Base64Escape(AddEtcdChecksum(full_key, value))}};
   }
   for (const std::string& key : transaction.deletes) {
     operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);
@@ -85,6 +84,10 @@ json BuildTransactionRequest(const Transaction& transaction, const std::string& 
 }
 
 }  // namespace
+
+std::string AddEtcdChecksum(std::string_view key, std::string_view value) {
+  return std::string(value) + FormatChecksum(key, value);
+}
 
 std::string_view RemoveEtcdChecksum(std::string_view stored) {
   return stored.substr(0, stored.size() - std::min(stored.size(), kChecksumSize));

@@ -12,6 +12,13 @@
 
 namespace spindown {
 
+inline constexpr const char* kEtcdRangePath = "/v3/kv/range";
+inline constexpr const char* kEtcdTransactionPath = "/v3/kv/txn";
+// A confirmed read deletes this key.
+inline constexpr const char* kNeverWrittenKey = "never-written";
+// Starts the body of each error that the proxy for gateways returns itself.
+inline constexpr std::string_view kEtcdProxyErrorPrefix = "etcd-proxy: ";
+
 struct EtcdRangeRequest {
   std::string key;
   std::string range_end;      // Exclusive. Empty selects only `key`.
@@ -29,6 +36,7 @@ struct EtcdRangeResponse {
   uint64_t key_count = 0;  // In the range.
 };
 
+std::string AddEtcdChecksum(std::string_view key, std::string_view value);
 std::string_view RemoveEtcdChecksum(std::string_view stored);
 // False for a `stored` value without a checksum, which another program may have written.
 bool HasWrongEtcdChecksum(std::string_view key, std::string_view stored);

@@ -36,13 +36,7 @@ constexpr uint64_t kTargetPageSize = 2 * kMiB;
 // A page is slow and costly, so its timeout and its hedge delay are longer by this factor.
 constexpr int kPageTimeoutFactor = 6;
 constexpr uint64_t kMaxConcurrentOperations = EtcdEndpoint::kMaxConnectionCount;
-// etcd closes no idle connection, and a TLS handshake costs it more than a request. This exceeds
-// the interval of a node's rarest periodic request.
-constexpr Duration kConnectionIdleTimeout = 15min;
 constexpr size_t kMaxQuotedBodySize = 200;
-constexpr const char* kRangePath = "/v3/kv/range";
-constexpr const char* kTransactionPath = "/v3/kv/txn";
-constexpr const char* kNeverWrittenKey = "never-written";
 
 // The statuses 400 and 429 also report transient errors, such as a compacted revision or a quota.
 bool IsPermanentRefusal(const HttpResponse& response) {
@@ -68,7 +62,7 @@ class EtcdStore final : public MetadataStore {
   EtcdStore(EventLoop& loop, EtcdOptions options)
       : clock_(loop.clock()),
         options_(std::move(options)),
-        client_(HttpClient::Create(loop, options_.tls, kConnectionIdleTimeout)),
+        client_(HttpClient::Create(loop, options_.tls, kEtcdIdleTimeout)),
         // Spreads the processes of a cluster over the members.
         endpoint_index_(getpid() % options_.endpoints.size()) {
     for (const std::string& endpoint : options_.endpoints) {
@@ -99,9 +93,9 @@ class EtcdStore final : public MetadataStore {
   Task<Result<std::vector<KeyValue>>> GetBatch(std::vector<std::string> keys) override {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
-    Result<EtcdRangeResponse> range =
-        co_await SendHedgedRead(kTransactionPath, EncodeEtcdBatchRead(keys, options_.key_prefix),
-                                GetHedgeDelay(), kOperationTimeout);
+    Result<EtcdRangeResponse> range = co_await SendHedgedRead(
+        kEtcdTransactionPath, EncodeEtcdBatchRead(keys, options_.key_prefix), GetHedgeDelay(),
+        kOperationTimeout);
     if (!range) co_return ForwardError(range);
     std::vector<KeyValue> entries;
     for (std::string& key : keys) {
@@ -210,16 +204,17 @@ class EtcdStore final : public MetadataStore {
     const Result<Semaphore::Permit> permit = co_await AcquireSlot();
     if (!permit) co_return ForwardError(permit);
     const int factor = request.range_end.empty() ? 1 : kPageTimeoutFactor;
-    Result<EtcdRangeResponse> range = co_await SendHedgedRead(
-        kRangePath, EncodeEtcdRange(request), factor * GetHedgeDelay(), factor * kOperationTimeout);
+    Result<EtcdRangeResponse> range =
+        co_await SendHedgedRead(kEtcdRangePath, EncodeEtcdRange(request), factor * GetHedgeDelay(),
+                                factor * kOperationTimeout);
     // A member that has not answered can have the intact value.
     if (HasError(range, ErrorCode::kCorrupt)) range.error().code = ErrorCode::kUnavailable;
     co_return range;
   }
 
   Task<Result<EtcdRangeResponse>> ProbeEndpoints(Duration hedge_delay) {
-    return SendHedgedRead(kRangePath, EncodeEtcdRange({.key = options_.key_prefix}), hedge_delay,
-                          kOperationTimeout);
+    return SendHedgedRead(kEtcdRangePath, EncodeEtcdRange({.key = options_.key_prefix}),
+                          hedge_delay, kOperationTimeout);
   }
 
   Duration GetHedgeDelay() const {
@@ -248,7 +243,7 @@ class EtcdStore final : public MetadataStore {
                          Promise<Result<std::string>> outcome) {
     const TimePoint start_time = clock_.GetTime();
     Result<std::string> response =
-        co_await PostRequest(endpoint_index_, kTransactionPath, std::move(body), deadline);
+        co_await PostRequest(endpoint_index_, kEtcdTransactionPath, std::move(body), deadline);
     if (response) AddLatencySample(average_commit_latency_, clock_.GetTime() - start_time);
     outcome.SetValue(std::move(response));
   }
@@ -352,6 +347,10 @@ class EtcdStore final : public MetadataStore {
     }
     if (response && IsPermanentRefusal(*response)) {
       co_return MakeError(ErrorCode::kLimitExceeded, "the request exceeds a limit of etcd: {}",
+                          response->body.substr(0, kMaxQuotedBodySize));
+    }
+    if (response && response->status == 403 && response->body.starts_with(kEtcdProxyErrorPrefix)) {
+      co_return MakeError(ErrorCode::kPermissionDenied, "{}",
                           response->body.substr(0, kMaxQuotedBodySize));
     }
     if (index == endpoint_index_) {

@@ -11,6 +11,10 @@
 
 namespace spindown {
 
+// etcd closes no idle connection, and a TLS handshake costs it more than a request. This exceeds
+// the interval of a node's rarest periodic request.
+inline constexpr Duration kEtcdIdleTimeout = 15min;
+
 struct EtcdOptions {
   std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port"
   // Prepended to every key, so that clusters can share one etcd.

@@ -129,6 +129,34 @@ class ReorderingStore final : public MetadataStore {
   Duration delay_;
 };
 
+// Refuses each transaction, as the proxy refuses that of a gateway with a RollbackRecord.
+class ReadOnlyStore final : public MetadataStore {
+ public:
+  explicit ReadOnlyStore(MetadataStore& store) : store_(store) {}
+
+  Task<Result<KeyValue>> Get(std::string key) override { return store_.Get(std::move(key)); }
+  Task<Result<std::vector<KeyValue>>> List(std::string prefix) override {
+    return store_.List(std::move(prefix));
+  }
+  Task<Result<Revision>> Commit(Transaction /*transaction*/) override {
+    co_return MakeError(ErrorCode::kPermissionDenied, "the store is read-only");
+  }
+
+ private:
+  MetadataStore& store_;
+};
+
+TEST_F(HistoryGuardTest, RollbackEndsAProcessThatMayNotRecordIt) {
+  ReadOnlyStore read_only_store(store);
+  HistoryGuard gateway_guard(read_only_store, process.clock());
+  ASSERT_TRUE(world.RunToCompletion(gateway_guard.Get("key")));
+  server.ReplaceContents(snapshot);
+  EXPECT_FALSE(world.RunToCompletion(gateway_guard.Get("key")));
+  EXPECT_THAT(world.RunToCompletion(gateway_guard.WaitForHistoryEnd()).error().message,
+              HasSubstr("etcd was rolled back"));
+  EXPECT_FALSE(HasRollbackRecord());
+}
+
 Task<> ExpectSuccessfulRead(MetadataStore& store) { EXPECT_TRUE(co_await store.Get("key")); }
 
 TEST_F(HistoryGuardTest, LateResponseFromBeforeTheClusterRecordIsNoRollback) {

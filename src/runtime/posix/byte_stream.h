@@ -53,6 +53,9 @@ class ByteStream {
   virtual Task<Result<>> ConnectTls(TlsContext context) = 0;
   // The common name of the peer's verified certificate, or empty if there is none.
   virtual std::string GetPeerName() const = 0;
+  // After AcceptTls with kMemberOrGatewayCertificate: true if the members' CA issued the client's
+  // certificate for kMemberDnsName.
+  virtual bool IsClientMember() const { return false; }
   virtual const std::string& GetPeerAddress() const = 0;
 
   // Closes the stream with kTimeout at `deadline` of the event loop's clock. Replaces the previous

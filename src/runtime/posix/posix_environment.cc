@@ -17,14 +17,6 @@ uint64_t DrawSeed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-// The usual soft limit of 1,024 is too low for a controller or a gateway of a large cluster.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 class ProcessEnvironment final : public PosixEnvironment {
  public:
   ProcessEnvironment(EventLoop& loop, const PosixOptions& options)
@@ -41,7 +33,8 @@ class ProcessEnvironment final : public PosixEnvironment {
       if (Result<> opened = storage_.OpenDirectory(options.data_directory); !opened) return opened;
     }
     if (options.listen_address.empty()) return {};
-    return network_.Listen(options.listen_address, options.advertised_address);
+    return network_.Listen(options.listen_address, options.advertised_address,
+                           options.authorize_gateway);
   }
 
   Runtime& runtime() override { return runtime_; }
@@ -57,6 +50,13 @@ class ProcessEnvironment final : public PosixEnvironment {
 };
 
 }  // namespace
+
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 Result<std::unique_ptr<PosixEnvironment>> PosixEnvironment::Create(EventLoop& loop,
                                                                    const PosixOptions& options) {

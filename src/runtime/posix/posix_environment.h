@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/posix/event_loop.h"
+#include "runtime/posix/gateway_authorizer.h"
 #include "runtime/posix/tls_context.h"
 #include "runtime/runtime.h"
 
@@ -19,9 +20,14 @@ struct PosixOptions {
   // Created if missing, and locked. If it is empty, Storage::OpenFile fails.
   std::filesystem::path data_directory;
   double time_scale = 1;
-  // If set, RPC connections use TLS and require member certificates.
+  // If set, RPC connections use TLS and require certificates.
   std::optional<TlsContext> tls;
+  GatewayAuthorizer authorize_gateway = nullptr;
 };
+
+// The usual soft limit of 1,024 is too low for a controller or a gateway of a large cluster.
+// PosixEnvironment::Create calls this.
+void RaiseDescriptorLimit();
 
 // The Runtime of a real process.
 class PosixEnvironment {

@@ -25,6 +25,8 @@ struct Connection : boost::intrusive_ref_counter<Connection, boost::thread_unsaf
   std::unique_ptr<ByteStream> stream;
   uint64_t response_size = 0;  // Of all sent and queued responses.
   Semaphore drain_lock{1};
+  GatewayAuthorizer authorize_request = nullptr;  // Null if the peer is a member.
+  bool has_logged_refusal = false;
 };
 
 using ConnectionPtr = boost::intrusive_ptr<Connection>;
@@ -78,10 +80,23 @@ Result<MessagePtr> DecodeRequest(const RequestHandler* handler, Frame& frame) {
   return (*decoder)(frame.fields, std::move(frame.attachment));
 }
 
+Result<> AuthorizeRequest(Connection& connection, MethodId method, const Message& request) {
+  Result<> authorized = connection.authorize_request(method, request);
+  if (!authorized && !std::exchange(connection.has_logged_refusal, true)) {
+    spdlog::warn("refusing a request of {:?} from {}: {}", connection.stream->GetPeerName(),
+                 connection.stream->GetPeerAddress(), authorized.error().message);
+  }
+  return authorized;
+}
+
 void DispatchRequest(RequestHandler* handler, const ConnectionPtr& connection, Frame& frame) {
   Result<MessagePtr> request = connection->use_count() <= kMaxCallsPerConnection
                                    ? DecodeRequest(handler, frame)
                                    : MakeError(ErrorCode::kUnavailable, "the peer is overloaded");
+  if (request && connection->authorize_request != nullptr) {
+    const Result<> authorized = AuthorizeRequest(*connection, frame.method, **request);
+    if (!authorized) request = ForwardError(authorized);
+  }
   auto responder = std::make_unique<RemoteResponder>(connection, frame.call_id);
   if (request) {
     handler->HandleRequest(frame.method, *std::move(request), std::move(responder));
@@ -103,10 +118,12 @@ std::unexpected<Error> MakeDroppedRequestError() {
 }
 
 RpcListener::RpcListener(EventLoop& loop, std::unique_ptr<Listener> listener,
-                         std::optional<TlsContext> tls, RequestHandler* const& handler)
+                         std::optional<TlsContext> tls, GatewayAuthorizer authorize_gateway,
+                         RequestHandler* const& handler)
     : loop_(loop),
       listener_(std::move(listener)),
       tls_(std::move(tls)),
+      authorize_gateway_(authorize_gateway),
       handler_(handler),
       connection_slots_(kMaxConnectionCount) {
   tasks_.Spawn(AcceptConnections());
@@ -126,6 +143,7 @@ Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
   const ConnectionPtr connection(new Connection(loop_.clock(), std::move(stream)));
   Frame frame;
   Result<> status = co_await AuthenticatePeer(peer);
+  if (tls_ && !peer.IsClientMember()) connection->authorize_request = authorize_gateway_;
   while (status) {
     status = co_await ReadFrame(peer, frame);
     if (!status) break;
@@ -143,8 +161,9 @@ Task<> RpcListener::ServeConnection(std::unique_ptr<ByteStream> stream,
 Task<Result<>> RpcListener::AuthenticatePeer(ByteStream& stream) {
   if (!tls_) co_return {};
   stream.SetDeadline(loop_.clock().GetTime() + kRpcHandshakeTimeout);
-  const Result<> status =
-      co_await stream.AcceptTls(*tls_, ClientAuthentication::kMemberCertificate);
+  const Result<> status = co_await stream.AcceptTls(
+      *tls_, authorize_gateway_ != nullptr ? ClientAuthentication::kMemberOrGatewayCertificate
+                                           : ClientAuthentication::kMemberCertificate);
   stream.SetDeadline(TimePoint::max());
   co_return status;
 }

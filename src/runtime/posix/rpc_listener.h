@@ -6,6 +6,7 @@
 #include "runtime/network.h"
 #include "runtime/posix/byte_stream.h"
 #include "runtime/posix/event_loop.h"
+#include "runtime/posix/gateway_authorizer.h"
 #include "runtime/semaphore.h"
 
 namespace spindown {
@@ -25,7 +26,7 @@ class RpcListener {
  public:
   // `handler` is read for each request, and may be null.
   RpcListener(EventLoop& loop, std::unique_ptr<Listener> listener, std::optional<TlsContext> tls,
-              RequestHandler* const& handler);
+              GatewayAuthorizer authorize_gateway, RequestHandler* const& handler);
 
  private:
   Task<> AcceptConnections();
@@ -35,6 +36,7 @@ class RpcListener {
   EventLoop& loop_;
   std::unique_ptr<Listener> listener_;
   std::optional<TlsContext> tls_;
+  GatewayAuthorizer authorize_gateway_;
   RequestHandler* const& handler_;
   Semaphore connection_slots_;
   TaskScope tasks_;

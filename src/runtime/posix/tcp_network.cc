@@ -4,11 +4,12 @@
 
 namespace spindown {
 
-Result<> TcpNetwork::Listen(std::string_view listen_address, std::string_view advertised_address) {
+Result<> TcpNetwork::Listen(std::string_view listen_address, std::string_view advertised_address,
+                            GatewayAuthorizer authorize_gateway) {
   Result<std::unique_ptr<Listener>> listener = ListenTcp(loop_, listen_address);
   if (!listener) return ForwardError(listener);
   local_address_ = advertised_address.empty() ? (*listener)->GetLocalAddress() : advertised_address;
-  listener_.emplace(loop_, *std::move(listener), tls_, handler_);
+  listener_.emplace(loop_, *std::move(listener), tls_, authorize_gateway, handler_);
   return {};
 }
 

@@ -12,13 +12,15 @@
 
 namespace spindown {
 
-// The Network of a real process. With `tls`, both ends must present member certificates.
+// The Network of a real process. With `tls`, a server must present a member's certificate, and a
+// caller that of a member or a gateway.
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(EventLoop& loop, std::optional<TlsContext> tls) : loop_(loop), tls_(std::move(tls)) {}
 
   // Call at most once, before ResolvePeer. An empty `advertised_address` means the bound one.
-  Result<> Listen(std::string_view listen_address, std::string_view advertised_address);
+  Result<> Listen(std::string_view listen_address, std::string_view advertised_address,
+                  GatewayAuthorizer authorize_gateway = nullptr);
 
   const std::string& GetLocalAddress() const override { return local_address_; }
   PeerId ResolvePeer(std::string_view address) override;

@@ -32,6 +32,7 @@ class TcpStream final : public ByteStream, private Timer {
   Task<Result<>> AcceptTls(TlsContext context, ClientAuthentication authentication) override;
   Task<Result<>> ConnectTls(TlsContext context) override;
   std::string GetPeerName() const override;
+  bool IsClientMember() const override { return tls_ && tls_->IsClientMember(); }
   const std::string& GetPeerAddress() const override { return peer_address_; }
 
   void SetDeadline(TimePoint deadline) override;

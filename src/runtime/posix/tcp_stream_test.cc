@@ -205,6 +205,42 @@ TEST_F(TlsStreamTest, CommonNameDoesNotGrantMembership) {
   EXPECT_TRUE(HasError(server_status, ErrorCode::kPermissionDenied));
 }
 
+class GatewayAuthorityTest : public TlsStreamTest {
+ protected:
+  GatewayAuthorityTest() {
+    gateway_files = gateway_authority.IssueCertificate(
+        "gateway", fmt::format("DNS:{},DNS:{},IP:127.0.0.1", kGatewayDnsName, kMemberDnsName));
+    server_files.gateway_ca_certificate =
+        std::exchange(gateway_files.ca_certificate, server_files.ca_certificate);
+  }
+
+  TestCertificateAuthority gateway_authority;
+  TlsFiles gateway_files;  // The certificate also has the name of a member.
+};
+
+TEST_F(GatewayAuthorityTest, MemberIsRecognized) {
+  RunHandshake(authority.IssueMemberCertificate("client"),
+               ClientAuthentication::kMemberOrGatewayCertificate);
+  ASSERT_TRUE(server_status);
+  EXPECT_TRUE(streams.server->IsClientMember());
+}
+
+TEST_F(GatewayAuthorityTest, ItsCertificateIsNoMemberWhateverItsNames) {
+  RunHandshake(gateway_files, ClientAuthentication::kMemberOrGatewayCertificate);
+  ASSERT_TRUE(server_status);
+  EXPECT_FALSE(streams.server->IsClientMember());
+}
+
+TEST_F(GatewayAuthorityTest, ServerForMembersRejectsItsCertificate) {
+  RunHandshake(gateway_files, ClientAuthentication::kMemberCertificate);
+  EXPECT_TRUE(HasError(server_status, ErrorCode::kPermissionDenied));
+}
+
+TEST_F(GatewayAuthorityTest, MemberRejectsAServerWithItsCertificate) {
+  RunHandshake(std::exchange(server_files, gateway_files), ClientAuthentication::kNone);
+  EXPECT_TRUE(HasError(client_status, ErrorCode::kPermissionDenied));
+}
+
 TEST_F(TlsStreamTest, MissingClientCertificateIsRejected) {
   RunHandshake({server_files.ca_certificate}, ClientAuthentication::kAnyCertificate);
   EXPECT_TRUE(HasError(server_status, ErrorCode::kPermissionDenied));

@@ -12,6 +12,14 @@
 namespace spindown {
 namespace {
 
+// The alias is local to a loaded certificate: no peer can send one.
+constexpr std::string_view kMemberAuthorityAlias = "member authority";
+
+struct LoadedFiles {
+  std::shared_ptr<SSL_CTX> context;
+  std::shared_ptr<X509_STORE> member_and_gateway_authorities;
+};
+
 std::unexpected<Error> MakeLoadError(std::string_view role, const std::filesystem::path& path) {
   return MakeError(ErrorCode::kInvalidArgument, "cannot load the TLS {} '{}': {}", role,
                    path.string(), TakeOpenSslError());
@@ -19,7 +27,8 @@ std::unexpected<Error> MakeLoadError(std::string_view role, const std::filesyste
 
 std::string ReadAllFiles(const TlsFiles& files) {
   std::string contents;
-  for (const auto& path : {files.ca_certificate, files.certificate, files.private_key}) {
+  for (const auto& path :
+       {files.ca_certificate, files.certificate, files.private_key, files.gateway_ca_certificate}) {
     contents += ReadFile(path).value_or("");
   }
   return contents;
@@ -71,17 +80,46 @@ Result<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFiles& files) {
   return loaded;
 }
 
+Result<std::shared_ptr<X509_STORE>> LoadMemberAndGatewayAuthorities(const TlsFiles& files) {
+  std::shared_ptr<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
+  SPINDOWN_CHECK(store != nullptr);
+  if (X509_STORE_load_file(store.get(), files.ca_certificate.c_str()) != 1) {
+    return MakeLoadError("CA certificate", files.ca_certificate);
+  }
+  const STACK_OF(X509_OBJECT)* const objects = X509_STORE_get0_objects(store.get());
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    X509* const authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index));
+    if (authority == nullptr) continue;  // A revocation list.
+    SPINDOWN_CHECK(X509_alias_set1(authority,
+                                   reinterpret_cast<const uint8_t*>(kMemberAuthorityAlias.data()),
+                                   kMemberAuthorityAlias.size()) == 1);
+  }
+  if (!files.gateway_ca_certificate.empty() &&
+      X509_STORE_load_file(store.get(), files.gateway_ca_certificate.c_str()) != 1) {
+    return MakeLoadError("CA certificate", files.gateway_ca_certificate);
+  }
+  return store;
+}
+
+Result<LoadedFiles> LoadFiles(const TlsFiles& files) {
+  LoadedFiles loaded;
+  SPINDOWN_ASSIGN_OR_RETURN(loaded.context, LoadContext(files));
+  SPINDOWN_ASSIGN_OR_RETURN(loaded.member_and_gateway_authorities,
+                            LoadMemberAndGatewayAuthorities(files));
+  return loaded;
+}
+
 }  // namespace
 
 struct TlsContext::State {
   TlsFiles files;
   std::string contents;  // Of the files at the last attempt to load them.
-  std::shared_ptr<SSL_CTX> context;
+  LoadedFiles loaded;
 };
 
 Result<TlsContext> TlsContext::Load(const TlsFiles& files) {
   auto state = std::make_shared<State>(files, ReadAllFiles(files));
-  SPINDOWN_ASSIGN_OR_RETURN(state->context, LoadContext(files));
+  SPINDOWN_ASSIGN_OR_RETURN(state->loaded, LoadFiles(files));
   return TlsContext(std::move(state));
 }
 
@@ -92,11 +130,21 @@ TlsContext TlsContext::CopyForOtherThread() const {
 SSL_CTX* TlsContext::GetCurrentHandle() const {
   if (std::string contents = ReadAllFiles(state_->files); contents != state_->contents) {
     state_->contents = std::move(contents);
-    const Result<std::shared_ptr<SSL_CTX>> loaded = LoadContext(state_->files);
+    const Result<LoadedFiles> loaded = LoadFiles(state_->files);
     if (!loaded) spdlog::warn("keeping the previous credentials: {}", loaded.error().message);
-    state_->context = loaded.value_or(state_->context);
+    state_->loaded = loaded.value_or(state_->loaded);
   }
-  return state_->context.get();
+  return state_->loaded.context.get();
+}
+
+X509_STORE* TlsContext::GetMemberAndGatewayAuthorities() const {
+  return state_->loaded.member_and_gateway_authorities.get();
+}
+
+bool TlsContext::IsMemberAuthority(X509* authority) {
+  int size = 0;
+  const auto* const alias = reinterpret_cast<const char*>(X509_alias_get0(authority, &size));
+  return alias != nullptr && std::string_view(alias, size) == kMemberAuthorityAlias;
 }
 
 }  // namespace spindown

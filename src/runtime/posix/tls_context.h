@@ -11,14 +11,18 @@
 namespace spindown {
 
 // The DNS subject alternative name that marks the certificate of a cluster member: a node, a
-// controller, a gateway, a BMC or an etcd member. The certificate of an NBD client lacks it.
+// controller, a BMC or an etcd member. The certificates of gateways and NBD clients lack it.
 inline constexpr std::string_view kMemberDnsName = "member.spindown.internal";
+// Marks the certificate of a gateway.
+inline constexpr std::string_view kGatewayDnsName = "gateway.spindown.internal";
 
 // PEM files. A client that presents no certificate leaves `certificate` and `private_key` empty.
 struct TlsFiles {
   std::filesystem::path ca_certificate;
   std::filesystem::path certificate;
   std::filesystem::path private_key;
+  // Optional. Only ClientAuthentication::kMemberOrGatewayCertificate trusts it.
+  std::filesystem::path gateway_ca_certificate;
 };
 
 // The certificate that a TLS server requires of its clients.
@@ -26,6 +30,8 @@ enum class ClientAuthentication {
   kNone,
   kAnyCertificate,     // Issued by the CA.
   kMemberCertificate,  // Issued by the CA for kMemberDnsName.
+  // Issued by the CA or the gateways' CA, for kMemberDnsName or kGatewayDnsName.
+  kMemberOrGatewayCertificate,
 };
 
 // The credentials of one process, for both ends of TLS connections. Copies share them, and
@@ -39,6 +45,10 @@ class TlsContext {
 
   // Returns the context for a new connection. Changed files are loaded once they are all valid.
   SSL_CTX* GetCurrentHandle() const;
+  // Returns the CA and the gateways' CA, as of the last GetCurrentHandle.
+  X509_STORE* GetMemberAndGatewayAuthorities() const;
+  // True if `authority`, which must be from that store, is from TlsFiles::ca_certificate.
+  static bool IsMemberAuthority(X509* authority);
 
  private:
   struct State;

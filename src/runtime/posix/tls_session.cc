@@ -68,9 +68,14 @@ TlsSession TlsSession::CreateServer(const TlsContext& context, int socket,
   if (authentication != ClientAuthentication::kNone) {
     SSL_set_verify(ssl, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
-  if (authentication == ClientAuthentication::kMemberCertificate) {
+  const bool accepts_gateways = authentication == ClientAuthentication::kMemberOrGatewayCertificate;
+  if (authentication == ClientAuthentication::kMemberCertificate || accepts_gateways) {
     SSL_set_hostflags(ssl, kMemberFlags);
     SPINDOWN_CHECK(SSL_set1_host(ssl, std::string(kMemberDnsName).c_str()) == 1);
+  }
+  if (accepts_gateways) {
+    SPINDOWN_CHECK(SSL_add1_host(ssl, std::string(kGatewayDnsName).c_str()) == 1);
+    SPINDOWN_CHECK(SSL_set1_verify_cert_store(ssl, context.GetMemberAndGatewayAuthorities()) == 1);
   }
   return session;
 }
@@ -140,6 +145,13 @@ std::string TlsSession::GetPeerName() const {
   const ASN1_STRING* const name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
           static_cast<size_t>(ASN1_STRING_length(name))};
+}
+
+bool TlsSession::IsClientMember() const {
+  const STACK_OF(X509)* const chain = SSL_get0_verified_chain(ssl_.get());
+  const int length = sk_X509_num(chain);
+  return length > 0 && TlsContext::IsMemberAuthority(sk_X509_value(chain, length - 1)) &&
+         HasDnsName(sk_X509_value(chain, 0), kMemberDnsName, kMemberFlags);
 }
 
 Result<size_t> TlsSession::TryRead(std::span<char> destination) {

@@ -31,6 +31,8 @@ class TlsSession {
   // Advances the handshake as far as the socket allows. Fails with kPermissionDenied.
   Result<HandshakeState> ContinueHandshake();
   std::string GetPeerName() const;
+  // See ByteStream.
+  bool IsClientMember() const;
 
   // Both require a complete handshake, and return 0 if the socket would block. A write returns the
   // size of the records that the socket has taken. The next one must start with the bytes after
