@@ -5,7 +5,7 @@
 
 #include "backup/qcow2_file.h"
 
-// The integrity of a backup file and its backing files; see docs/formats/snapshots.md.
+// The integrity of a backup file and its backing files; see docs/design/formats/snapshots.md.
 
 namespace spindown::backup {
 

@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "runtime/posix/file_descriptor.h"
 
-// The files of `backup create`; see docs/formats/snapshots.md.
+// The files of `backup create`; see docs/design/formats/snapshots.md.
 
 namespace spindown::backup {
 

@@ -81,9 +81,9 @@ void VisitBlockChecksums(const Payload& data, uint64_t block_size, Visitor visit
 inline constexpr uint32_t kDataChecksumModulus = 0xFFFFFFFB;
 
 // Returns the weighted sum of the XXH3 hashes of the sectors of `data`, which may have any size;
-// see docs/formats/disk.md. Zeros have the sum 0. A segment of zeros or a tag takes constant time.
-// `data` is the part of a block that starts at the sector-aligned `offset`: the sum of a block is
-// the sum of those of its parts.
+// see docs/design/formats/disk.md. Zeros have the sum 0. A segment of zeros or a tag takes constant
+// time. `data` is the part of a block that starts at the sector-aligned `offset`: the sum of a
+// block is the sum of those of its parts.
 uint32_t ComputeDataChecksum(const Payload& data, uint64_t offset = 0);
 
 // Like ComputeDataChecksum, with the DataChecksum of each sector. Disk format 3 stored this value.

@@ -1,7 +1,7 @@
 #pragma once
 
 // The positional encoding of log frames and of the data of release 0.1.0; see
-// docs/formats/encoding.md. Everything else uses base/protobuf.h.
+// docs/design/formats/encoding.md. Everything else uses base/protobuf.h.
 //
 // An aggregate is encoded as its field count followed by its fields in declaration order. A decoder
 // leaves absent trailing fields at their defaults, so a stored struct evolves by appending fields

@@ -6,7 +6,8 @@
 
 namespace spindown {
 
-// The parts of a node's memory; see docs/memory.md. Part of the wire format: append new values.
+// The parts of a node's memory; see docs/design/resources.md. Part of the wire format: append new
+// values.
 enum class MemoryUse : uint8_t {
   // Reserved in full.
   kProcess,  // Code, connections, small objects and the allocator's free blocks.

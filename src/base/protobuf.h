@@ -1,6 +1,6 @@
 #pragma once
 
-// The Protocol Buffers encoding of aggregates; see docs/formats/encoding.md.
+// The Protocol Buffers encoding of aggregates; see docs/design/formats/encoding.md.
 //
 // A field's number is its position in the struct, from 1. A decoder skips unknown fields and leaves
 // absent ones at their defaults. A struct therefore evolves by appending fields, and never by

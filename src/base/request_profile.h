@@ -1,7 +1,7 @@
 #pragma once
 
-// Where client requests spend their time; see "Request phases" in docs/monitoring.md. Each value is
-// a duration in model time, and none is the difference between two hosts' clocks.
+// Where client requests spend their time; see "Request phases" in docs/reference/metrics.md. Each
+// value is a duration in model time, and none is the difference between two hosts' clocks.
 
 #include <algorithm>
 #include <array>

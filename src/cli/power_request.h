@@ -1,6 +1,6 @@
 #pragma once
 
-// What the commands that set or end a power limit share. See "Sources" in docs/power-control.md.
+// What the commands that set or end a power limit share. See "Sources" in docs/guides/power.md.
 
 #include <string>
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// Everything that a gateway's certificate permits; see docs/security.md. A method or a key that is
-// not listed here is refused, so a new one that a gateway uses must be added.
+// Everything that a gateway's certificate permits; see docs/guides/security.md. A method or a key
+// that is not listed here is refused, so a new one that a gateway uses must be added.
 //
 // Each function fails with kPermissionDenied, and names what it refuses.
 

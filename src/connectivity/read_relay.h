@@ -1,7 +1,7 @@
 #pragma once
 
 // Periodic reads of the metadata store go through a controller, which merges those of all processes
-// into a few requests. See "Relayed reads" in docs/protocol.md.
+// into a few requests. See "Relayed reads" in docs/design/protocol.md.
 
 #include <optional>
 #include <string>

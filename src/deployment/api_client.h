@@ -34,8 +34,8 @@ struct ApiRequest {
   std::optional<Duration> retry_timeout;  // Overrides that of the ApiClientOptions.
 };
 
-// A blocking client of the HTTP API (docs/api.md). It finds the leader for each request, and never
-// sends the token beyond loopback without TLS.
+// A blocking client of the HTTP API (docs/reference/api.md). It finds the leader for each request,
+// and never sends the token beyond loopback without TLS.
 class ApiClient {
  public:
   explicit ApiClient(ApiClientOptions options);

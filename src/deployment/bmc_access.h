@@ -7,8 +7,8 @@
 
 namespace spindown {
 
-// Takes the credentials for each request from the current files; see docs/bmc.md. The references
-// must outlive the result.
+// Takes the credentials for each request from the current files; see docs/guides/hardware.md. The
+// references must outlive the result.
 BmcAccessProvider MakeBmcAccessProvider(EventLoop& loop, const DaemonCredentials& credentials,
                                         std::string default_user_name);
 

@@ -32,7 +32,7 @@ struct ClusterTopology {
   bool operator==(const ClusterTopology&) const = default;
 };
 
-// The files and addresses of a single-host cluster; see docs/formats/cluster-directory.md.
+// The files and addresses of a single-host cluster; see docs/design/formats/cluster-directory.md.
 //
 // Gateways listen on 127.0.0.1. All other processes listen on a loopback address that derives from
 // the base port, so clusters with different base ports never compete for an internal port.

@@ -1,6 +1,6 @@
 #pragma once
 
-// The names of the files in a credentials directory; see docs/security.md.
+// The names of the files in a credentials directory; see docs/guides/security.md.
 
 #include <fmt/core.h>
 

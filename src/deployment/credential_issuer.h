@@ -1,6 +1,6 @@
 #pragma once
 
-// Maintains the administrator's credentials directory; see docs/security.md.
+// Maintains the administrator's credentials directory; see docs/guides/security.md.
 
 #include <filesystem>
 #include <map>

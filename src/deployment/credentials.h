@@ -1,6 +1,6 @@
 #pragma once
 
-// The use of credentials by daemons and clients; see docs/security.md.
+// The use of credentials by daemons and clients; see docs/guides/security.md.
 
 #include <sys/types.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The commands that limit power, which the CLI and the fault simulation share. See "Sources" in
-// docs/power-control.md.
+// docs/design/power-control.md.
 
 #include <optional>
 #include <string>

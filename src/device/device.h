@@ -37,7 +37,7 @@ class CommandObserver {
 
 enum class DevicePowerState : uint8_t { kSpinning, kStandby, kSlotOff };
 
-// A drive as its host sees it; see docs/disks.md. It serves commands in any order, knows no
+// A drive as its host sees it; see docs/design/disks.md. It serves commands in any order, knows no
 // priorities and cannot cancel a command. A faulty one may never complete a request.
 class Device {
  public:

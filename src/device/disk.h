@@ -15,7 +15,7 @@
 
 namespace spindown {
 
-// A device with its scheduler, its spin control and its two regions; see docs/disks.md.
+// A device with its scheduler, its spin control and its two regions; see docs/design/disks.md.
 //
 // It becomes kFailed, until DiskArray::RestartDisks or the end of the process, after a device error
 // other than a medium error, an overdue request, persistently slow accesses, or if a superblock

@@ -22,8 +22,8 @@ struct RegionLayout {
   uint64_t GetSize() const { return parts[0].length + parts[1].length; }
 };
 
-// Places the superblocks and the two regions on a device; see docs/formats/disk.md. The log is in
-// the middle of the homes, where the seeks between them are shortest.
+// Places the superblocks and the two regions on a device; see docs/design/formats/disk.md. The log
+// is in the middle of the homes, where the seeks between them are shortest.
 class DiskLayout {
  public:
   static constexpr uint64_t kSuperblockSize = kMaxPhysicalSectorSize;

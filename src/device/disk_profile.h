@@ -50,7 +50,7 @@ Result<> ValidateDiskConfig(const DiskConfig& config);
 // Requires a known `config.profile`.
 DiskProfile ResolveDiskProfile(const DiskConfig& config);
 
-// The reference flash device, with `capacity` bytes; see docs/disks.md.
+// The reference flash device, with `capacity` bytes; see docs/design/disks.md.
 DiskProfile MakeLogDeviceProfile(uint64_t capacity);
 // Of the device `index` of a simulated server. Requires index < config.node.GetDeviceCount().
 DiskProfile ResolveDeviceProfile(const Config& config, uint32_t index);

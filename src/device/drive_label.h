@@ -12,7 +12,7 @@ namespace spindown {
 
 inline constexpr size_t kMaxDriveCount = 64;
 
-// Marks a drive as formatted, and lists the drives of its node; see docs/formats/disk.md.
+// Marks a drive as formatted, and lists the drives of its node; see docs/design/formats/disk.md.
 struct DriveLabel {
   uint64_t array_id = 0;          // Random, and shared by the drives of a node. 0 on an unused one.
   uint64_t sequence = 0;          // The label with the highest one describes the array.

@@ -15,7 +15,8 @@ std::unexpected<Error> MakeVersionError(std::string_view subject, uint32_t actua
                                         uint32_t supported);
 
 // Frames a stored structure with a magic number, a format version, its size and a checksum of the
-// whole, which exposes a write that completed for only some sectors; see docs/formats/disk.md.
+// whole, which exposes a write that completed for only some sectors; see
+// docs/design/formats/disk.md.
 struct EnvelopeFormat {
   static constexpr uint64_t kHeaderSize = 20;
 

@@ -19,8 +19,9 @@ struct FileDeviceOptions {
   bool uses_direct_io = true;
 };
 
-// A device in two sparse files, one for each region of its DiskLayout; see docs/formats/disk.md.
-// They are opened on first use. A command must lie within one range of a RegionLayout.
+// A device in two sparse files, one for each region of its DiskLayout; see
+// docs/design/formats/disk.md. They are opened on first use. A command must lie within one range of
+// a RegionLayout.
 //
 // The device always spins. A file system names no damaged range, so a failed read is repeated for
 // each physical sector. An unreadable sector is a medium error if a nearby one or the superblock is

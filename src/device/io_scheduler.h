@@ -24,7 +24,7 @@ struct IoSchedulerOptions {
   Duration failure_timeout{};
 };
 
-// Decides which commands are in the queue of one device; docs/disks.md gives the rules. The
+// Decides which commands are in the queue of one device; docs/design/disks.md gives the rules. The
 // operations are those of BlockDevice, with device offsets. Destroy the device together with it.
 class IoScheduler final : private CommandObserver, private Timer {
  public:

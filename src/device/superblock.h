@@ -15,7 +15,7 @@ struct RegionIdentity {
   bool operator==(const RegionIdentity&) const = default;
 };
 
-// Describes one disk region; see docs/formats/disk.md.
+// Describes one disk region; see docs/design/formats/disk.md.
 struct Superblock {
   static constexpr EnvelopeFormat kFormat{.magic = "SPINDISK", .version = 4};
   // Has the same fields. Its release cannot verify the data checksums of format 4.

@@ -14,7 +14,7 @@
 
 namespace spindown {
 
-// Serves rpc/home_messages.h for all disks of one node; see docs/formats/homes.md.
+// Serves rpc/home_messages.h for all disks of one node; see docs/design/formats/homes.md.
 //
 // Of the methods below, only MountDisk, VerifyHome and RelabelHome wake a disk.
 class ExtentStore {

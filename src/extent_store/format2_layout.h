@@ -8,7 +8,7 @@
 
 namespace spindown {
 
-// The positions of the structures of home format 2; see docs/formats/homes.md.
+// The positions of the structures of home format 2; see docs/design/formats/homes.md.
 class Format2Layout {
  public:
   static constexpr uint64_t kPageEntryCount = 1024;

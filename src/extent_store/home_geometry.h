@@ -10,7 +10,7 @@ namespace spindown {
 inline constexpr uint64_t kMinUnitSize = 4 * kKiB;
 inline constexpr uint64_t kMaxUnitSize = 64 * kKiB;
 
-// The positions and bounds of the structures of a home region; see docs/formats/homes.md.
+// The positions and bounds of the structures of a home region; see docs/design/formats/homes.md.
 class HomeGeometry {
  public:
   // The arguments are those of VersionedDevice.

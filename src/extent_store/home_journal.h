@@ -11,9 +11,9 @@
 
 namespace spindown {
 
-// Stores the checkpoint of a home region and the records that follow it; see docs/formats/homes.md.
-// No write touches a physical sector that the durable state needs. Calls must not overlap, and none
-// may follow a failed write.
+// Stores the checkpoint of a home region and the records that follow it; see
+// docs/design/formats/homes.md. No write touches a physical sector that the durable state needs.
+// Calls must not overlap, and none may follow a failed write.
 class HomeJournal {
  public:
   static constexpr EnvelopeFormat kCheckpointFormat{.magic = "SPINHOME", .version = 3};

@@ -22,9 +22,9 @@ struct HomeTableOptions {
   std::function<void(ByteRange)> report_damage;
 };
 
-// The durable state of a home region: its homes and its units; see docs/formats/homes.md. Changes
-// take effect in memory, and a commit makes all earlier ones durable atomically. After a failed
-// write the disk's contents are unknown, so every later commit and write fails too.
+// The durable state of a home region: its homes and its units; see docs/design/formats/homes.md.
+// Changes take effect in memory, and a commit makes all earlier ones durable atomically. After a
+// failed write the disk's contents are unknown, so every later commit and write fails too.
 class HomeTable {
  public:
   // The extremes of ScrubProgress::verified_time over all homes.

@@ -17,8 +17,8 @@ struct ScrubberOptions {
   std::function<Task<Result<>>(HomeKey, ByteRange)> report_damage;
 };
 
-// Verifies the homes of one disk, and reports their damage; see "Scrub" in docs/protocol.md. It
-// never spins the disk up or postpones its spin-down, and has at most one read in progress.
+// Verifies the homes of one disk, and reports their damage; see "Scrub" in docs/design/protocol.md.
+// It never spins the disk up or postpones its spin-down, and has at most one read in progress.
 class Scrubber {
  public:
   static constexpr uint64_t kMaxReadSize = 4 * kMiB;

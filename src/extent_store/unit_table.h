@@ -27,8 +27,8 @@ struct UnitTableOptions {
 };
 
 // The UnitState of every unit of a home region: stored pages, and the changes that they lack; see
-// docs/formats/homes.md. All units of a damaged page are damaged. The methods fail only if an
-// operation of the device fails.
+// docs/design/formats/homes.md. All units of a damaged page are damaged. The methods fail only if
+// an operation of the device fails.
 class UnitTable {
  public:
   // Performs no I/O. A `checkpoint` of generation 0 takes all its pages from format 2.

@@ -1,7 +1,7 @@
 #pragma once
 
 // Plans the writes to units so that a power cut affects only the overwritten sectors; see "Writes"
-// in docs/formats/homes.md. Nothing here performs I/O.
+// in docs/design/formats/homes.md. Nothing here performs I/O.
 
 #include <absl/container/inlined_vector.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The seeded fault simulation; see docs/fault-simulation.md.
+// The seeded fault simulation; see docs/evaluation/fault-simulation.md.
 
 #include <cstdint>
 #include <string>

@@ -6,8 +6,8 @@
 
 namespace spindown::fault_simulation {
 
-// Checks the invariants of "Thin volumes" in docs/protocol.md on the metadata store: the used
-// chunks of a run fit its reservation, and a reservation grows only within the capacity of its
+// Checks the invariants of "Thin volumes" in docs/design/protocol.md on the metadata store: the
+// used chunks of a run fit its reservation, and a reservation grows only within the capacity of its
 // disks.
 class ReservationChecker {
  public:

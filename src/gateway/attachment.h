@@ -31,7 +31,8 @@ struct SentWrite {
 //
 // Invariant: no sector of a write is applied after a successor. Within an epoch the manager ensures
 // that by the IDs. A later epoch gets only the parts of a write that no successor overlaps, and the
-// other parts have the outcome of that successor. See "Overlapping writes" in docs/protocol.md.
+// other parts have the outcome of that successor. See "Overlapping writes" in
+// docs/design/protocol.md.
 class Attachment {
  public:
   Attachment(ManagerChannel& channel, const AttachVolumeRequest& attach_request)

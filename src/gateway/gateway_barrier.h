@@ -8,7 +8,7 @@
 namespace spindown {
 
 // Runs the read barrier of one volume beside its reads, which saves the round trip from the manager
-// to the loggers; see "Read barrier" in docs/protocol.md.
+// to the loggers; see "Read barrier" in docs/design/protocol.md.
 //
 // Invariant: the data of a response with an `open_stream` is returned only after both members of
 // that stream, or else the manager's own barrier, have confirmed the epoch of the request. Either

@@ -23,8 +23,8 @@ struct LogScrubberOptions {
 };
 
 // Verifies that a restart would recover every live record of one log; see "Scrub" in
-// docs/protocol.md. It reports a damaged record until that is truncated. It never spins the disk up
-// or postpones its spin-down.
+// docs/design/protocol.md. It reports a damaged record until that is truncated. It never spins the
+// disk up or postpones its spin-down.
 class LogScrubber {
  public:
   explicit LogScrubber(LogScrubberOptions options);

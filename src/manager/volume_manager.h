@@ -17,7 +17,7 @@
 
 namespace spindown::manager {
 
-// The manager of one volume in one epoch; see docs/protocol.md. It starts to recover on
+// The manager of one volume in one epoch; see docs/design/protocol.md. It starts to recover on
 // construction. Destruction fails its unanswered requests with kUnavailable.
 class VolumeManager {
  public:

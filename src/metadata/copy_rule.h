@@ -1,8 +1,9 @@
 #pragma once
 
 // The rule for every step that reduces the copies of some data; see "Giving up a copy" in
-// docs/protocol.md. These are pure functions of stored records. The caller commits the leaving mark
-// first, reads the records afterwards, and compares their revisions when it commits the step.
+// docs/design/protocol.md. These are pure functions of stored records. The caller commits the
+// leaving mark first, reads the records afterwards, and compares their revisions when it commits
+// the step.
 
 #include <compare>
 #include <functional>

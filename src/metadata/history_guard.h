@@ -11,7 +11,7 @@
 
 namespace spindown {
 
-// Binds a process to one history of the metadata store; see docs/metadata-recovery.md.
+// Binds a process to one history of the metadata store; see docs/recovery/metadata.md.
 //
 // The marker keys name the cluster, the last restore, the term and its last renewal. Every read
 // includes them, and every transaction compares them. So no value comes from, and no commit goes

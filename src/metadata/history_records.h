@@ -1,6 +1,6 @@
 #pragma once
 
-// The records that expose a rolled-back metadata store; see docs/metadata-recovery.md.
+// The records that expose a rolled-back metadata store; see docs/recovery/metadata.md.
 
 #include <string>
 #include <string_view>

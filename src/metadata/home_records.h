@@ -1,7 +1,7 @@
 #pragma once
 
-// The records in the home region of a disk; see docs/formats/homes.md. Append new fields at the
-// end.
+// The records in the home region of a disk; see docs/design/formats/homes.md. Append new fields at
+// the end.
 
 #include <array>
 #include <cstdint>

@@ -6,8 +6,8 @@
 #include "base/identifiers.h"
 #include "base/units.h"
 
-// The parts of a VolumeRecord that concern snapshots; see docs/formats/snapshots.md. Append new
-// fields at the end of a struct.
+// The parts of a VolumeRecord that concern snapshots; see docs/design/formats/snapshots.md. Append
+// new fields at the end of a struct.
 
 namespace spindown {
 

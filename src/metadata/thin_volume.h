@@ -1,6 +1,6 @@
 #pragma once
 
-// The sizes of thin volumes; see docs/thin-volumes.md.
+// The sizes of thin volumes; see docs/guides/volumes.md.
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Detects an empty or rolled-back disk without spinning it up; see docs/formats/disk.md. The
+// Detects an empty or rolled-back disk without spinning it up; see docs/design/formats/disk.md. The
 // disks must have their owner. Those that have failed are skipped.
 
 #include "metadata/schema.h"

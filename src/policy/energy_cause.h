@@ -6,8 +6,8 @@
 
 namespace spindown {
 
-// Why a disk draws power; see docs/energy.md. Of several causes, the first one counts. The energy
-// ledger stores the names, so values may be reordered but not renamed.
+// Why a disk draws power; see docs/evaluation/energy-causes.md. Of several causes, the first one
+// counts. The energy ledger stores the names, so values may be reordered but not renamed.
 enum class EnergyCause : uint8_t {
   kSettings,     // The class `latency`, `volume wake`, or a policy or setting that forbids sleep.
   kReads,        // The serving home of a volume that is being read.

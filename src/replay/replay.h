@@ -1,6 +1,6 @@
 #pragma once
 
-// Runs a workload against a real cluster; see docs/workloads.md.
+// Runs a workload against a real cluster; see docs/evaluation/workloads.md.
 
 #include <functional>
 #include <memory>

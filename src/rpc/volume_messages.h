@@ -94,8 +94,8 @@ struct BarrierStream {
   std::array<BarrierMember, 2> members;
 };
 
-// Where a request has spent most of its time; see docs/volume-latency.md. Part of the wire format
-// and of the latency history: append new values.
+// Where a request has spent most of its time; see docs/guides/monitoring.md. Part of the wire
+// format and of the latency history: append new values.
 enum class DelayCause : uint8_t {
   kManager,
   kNetwork,

@@ -1,7 +1,7 @@
 #pragma once
 
 // The client requests of one volume within a period, as gateways have measured them; see
-// docs/volume-latency.md. Durations are in model time.
+// docs/guides/monitoring.md. Durations are in model time.
 
 #include <array>
 #include <string>

@@ -11,9 +11,9 @@
 
 namespace spindown {
 
-// Accounts for the memory of one process; see docs/memory.md. Each component keeps its MemoryUse
-// within GetLimit, and the limits add up to the total. Sizes are those of real data, also where a
-// Payload holds only zeros or tags.
+// Accounts for the memory of one process; see docs/design/resources.md. Each component keeps its
+// MemoryUse within GetLimit, and the limits add up to the total. Sizes are those of real data, also
+// where a Payload holds only zeros or tags.
 class MemoryBudget {
  public:
   using Sizes = std::array<uint64_t, kMemoryUseCount>;  // Indexed by MemoryUse.

@@ -9,8 +9,9 @@
 
 namespace spindown {
 
-// A saving counts only if every gate holds; see "Gates" in docs/simulator.md. Returns the name of
-// each field of `report` that fails its gate. The flow model is checked for the fields that it has.
+// A saving counts only if every gate holds; see "Gates" in docs/evaluation/simulator.md. Returns
+// the name of each field of `report` that fails its gate. The flow model is checked for the fields
+// that it has.
 std::vector<std::string> ListFailedGates(const nlohmann::ordered_json& report,
                                          const Config& config);
 

@@ -27,7 +27,7 @@ struct SimulationOutputs {
 };
 
 struct SimulationResult {
-  nlohmann::ordered_json report;  // The output of `simulate --json`; see docs/simulator.md.
+  nlohmann::ordered_json report;  // The output of `simulate --json`.
   std::vector<TimelineRow> timeline;
 };
 

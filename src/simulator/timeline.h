@@ -10,7 +10,7 @@
 
 namespace spindown {
 
-// One interval of a run; see "Timeline" in docs/simulator.md.
+// One interval of a run; see "Timeline" in docs/evaluation/simulator.md.
 struct TimelineRow {
   nlohmann::ordered_json values;       // Numbers by column name.
   std::vector<DiskState> disk_states;  // At the end of the interval, server by server.

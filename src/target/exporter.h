@@ -1,6 +1,6 @@
 #pragma once
 
-// The operations on the exports of this host; see docs/exports.md.
+// The operations on the exports of this host; see docs/guides/exports.md.
 //
 // A host becomes active only through a fence of its own, and opens the volume only with the token
 // of that fence. At most one host can therefore reach a volume, whatever the others believe.

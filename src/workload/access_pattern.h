@@ -10,7 +10,7 @@
 
 namespace spindown {
 
-// The locality of AccessKind::kRead and kWrite; see docs/workloads.md.
+// The locality of AccessKind::kRead and kWrite; see docs/evaluation/workloads.md.
 inline constexpr uint64_t kAccessRangeSize = kMiB;
 inline constexpr uint64_t kRangesPerWorkingSetRange = 20;
 inline constexpr double kWorkingSetShare = 0.9;

@@ -4,7 +4,8 @@
 
 namespace spindown {
 
-// `office-week` with more skew, and with scans, guest backups and overtime; see docs/workloads.md.
+// `office-week` with more skew, and with scans, guest backups and overtime; see
+// docs/evaluation/workloads.md.
 SyntheticModel MakeBusyTenantsModel(const SyntheticOptions& options);
 
 }  // namespace spindown

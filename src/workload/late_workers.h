@@ -5,7 +5,7 @@
 namespace spindown {
 
 // `office-week` without class labels, and with unscheduled periods of use instead of its all-night
-// reads; see docs/workloads.md.
+// reads; see docs/evaluation/workloads.md.
 SyntheticModel MakeLateWorkersModel(const SyntheticOptions& options);
 
 }  // namespace spindown

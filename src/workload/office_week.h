@@ -1,6 +1,6 @@
 #pragma once
 
-// The reference workload; see docs/workloads.md.
+// The reference workload; see docs/evaluation/workloads.md.
 
 #include <vector>
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// Workloads that break the assumptions of a power policy; see docs/workloads.md. They have the
-// volumes of `office-week`, and its archives behave as they do there.
+// Workloads that break the assumptions of a power policy; see docs/evaluation/workloads.md. They
+// have the volumes of `office-week`, and its archives behave as they do there.
 
 #include "workload/synthetic_workload.h"
 

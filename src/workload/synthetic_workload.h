@@ -1,7 +1,7 @@
 #pragma once
 
 // Turns per-minute request rates into requests with the reference locality and sizes; see
-// docs/workloads.md. A new synthetic workload only defines a SyntheticModel.
+// docs/evaluation/workloads.md. A new synthetic workload only defines a SyntheticModel.
 
 #include <cstdint>
 #include <functional>

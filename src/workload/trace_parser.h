@@ -1,6 +1,6 @@
 #pragma once
 
-// One parser for each trace format; see "Traces" in docs/workloads.md.
+// One parser for each trace format; see "Traces" in docs/evaluation/workloads.md.
 
 #include <memory>
 #include <string>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The volume operations that precede the first request of a run; see docs/workloads.md.
+// The volume operations that precede the first request of a run; see docs/evaluation/workloads.md.
 
 #include <optional>
 #include <span>

@@ -23,7 +23,7 @@ struct ApiTokens {
 // The API's HttpServerOptions::make_rejection.
 HttpResponse MakeApiRejection(unsigned status, const std::string& message);
 
-// Serves the API, the metrics and the dashboard of one controller; see docs/api.md.
+// Serves the API, the metrics and the dashboard of one controller; see docs/reference/api.md.
 class ApiHandler {
  public:
   ApiHandler(Controller& controller, const EtcdHealth& etcd_health, ApiTokens tokens)

@@ -9,8 +9,8 @@
 
 namespace spindown {
 
-// Returns the metrics of docs/monitoring.md in the Prometheus text format, from memory. `leader` is
-// null on a standby. FormatVolumeMetrics has those of the volumes.
+// Returns the metrics of docs/reference/metrics.md in the Prometheus text format, from memory.
+// `leader` is null on a standby. FormatVolumeMetrics has those of the volumes.
 std::string FormatMetrics(const Leader* leader, const EtcdHealth& etcd_health,
                           std::span<const CertificateExpiryRecord> certificates);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The JSON objects of docs/openapi.yaml.
+// The JSON objects of docs/reference/openapi.yaml.
 
 #include <nlohmann/json.hpp>
 

@@ -20,8 +20,8 @@ uint64_t GetSlownessRank(const VolumeSample& sample);
 Result<> ValidateQuery(const QuerySamplesRequest& query);
 
 // One controller's copy of the latency history: an immutable file for each minute; see
-// docs/formats/latency-history.md. Only unflushed minutes are in memory. A damaged file or sample
-// counts as absent. Its calls block, and must not overlap.
+// docs/design/formats/latency-history.md. Only unflushed minutes are in memory. A damaged file or
+// sample counts as absent. Its calls block, and must not overlap.
 class SampleStore {
  public:
   static constexpr int64_t kRetentionMinutes = int64_t{7} * 24 * 60;

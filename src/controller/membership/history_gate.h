@@ -11,7 +11,7 @@
 namespace spindown {
 
 // Confirms the history once the nodes have shown that the metadata store was
-// not rolled back; see docs/metadata-recovery.md. A node compares the store with its journal before
+// not rolled back; see docs/recovery/metadata.md. A node compares the store with its journal before
 // its first heartbeat, so a heartbeat is its confirmation.
 //
 // One node that has served under an earlier leader suffices. After a cold start, most witnesses

@@ -11,7 +11,7 @@ namespace spindown {
 
 // Finds the nodes and disks that work, but are persistently slower than their peers. It is the only
 // writer of NodeObservation::is_slow and `slow_disk_indexes`, which affect speed and never safety.
-// See docs/slow-parts.md.
+// See docs/design/failure-detection.md.
 //
 // Invariants, which keep slowness from starting work that causes more slowness:
 // - A unit becomes slow only while few samples of its peers are late.

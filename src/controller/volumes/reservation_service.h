@@ -13,8 +13,8 @@
 namespace spindown {
 
 // Answers the SpaceRequests of thin volumes by changing their records; see "Thin volumes" in
-// docs/protocol.md. A reservation grows only if it fits on every disk that has or gets a home of
-// its run. It shrinks only for the epoch and the record revision of the request.
+// docs/design/protocol.md. A reservation grows only if it fits on every disk that has or gets a
+// home of its run. It shrinks only for the epoch and the record revision of the request.
 class ReservationService {
  public:
   ReservationService(const LeaderEnvironment& environment, LeaderStore& store, EventLog& events,

@@ -12,7 +12,8 @@
 
 namespace spindown {
 
-// Takes and deletes the snapshots of the SnapshotSchedules; see "Schedules" in docs/protocol.md.
+// Takes and deletes the snapshots of the SnapshotSchedules; see "Schedules" in
+// docs/design/protocol.md.
 //
 // All progress is in the VolumeRecords: one commit adds a snapshot and advances the volume's
 // SchedulePosition. This object only orders the volumes by their next due time, so it visits a

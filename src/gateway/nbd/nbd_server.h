@@ -1,6 +1,6 @@
 #pragma once
 
-// The NBD server of a gateway; see docs/nbd.md.
+// The NBD server of a gateway; see docs/reference/nbd.md.
 
 #include <optional>
 #include <string>

@@ -17,8 +17,8 @@
 
 namespace spindown::manager {
 
-// The addresses in a snapshot store; see docs/formats/snapshots.md. It is a sequence of groups,
-// each with one unit of table entries and then one slot for each entry.
+// The addresses in a snapshot store; see docs/design/formats/snapshots.md. It is a sequence of
+// groups, each with one unit of table entries and then one slot for each entry.
 class StoreLayout {
  public:
   static constexpr uint64_t kEntrySize = 16;

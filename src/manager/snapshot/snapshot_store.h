@@ -22,9 +22,9 @@ struct UnitCopy {
   Payload data;
 };
 
-// The preserved units of one volume, in its internal runs; see docs/formats/snapshots.md. The table
-// is loaded on first use, so that a recovery wakes no home. Until then some of its pending
-// entries may be preserved already.
+// The preserved units of one volume, in its internal runs; see docs/design/formats/snapshots.md.
+// The table is loaded on first use, so that a recovery wakes no home. Until then some of its
+// pending entries may be preserved already.
 class SnapshotStore {
  public:
   SnapshotStore(VolumeContext& volume, RunTable& runs, StateCommitter& committer, BackgroundIo& io,

@@ -15,7 +15,7 @@
 namespace spindown::manager {
 
 // The part of a manager that exists only if its volume has had a snapshot or is a clone; see
-// "Snapshots" in docs/protocol.md.
+// "Snapshots" in docs/design/protocol.md.
 class VolumeSnapshots {
  public:
   // Installs its hooks in `copies` and `write_path`.

@@ -9,8 +9,8 @@
 
 namespace spindown::manager {
 
-// The space of a thin volume; see "Thin volumes" in docs/protocol.md. It performs no I/O, and is
-// empty for another volume.
+// The space of a thin volume; see "Thin volumes" in docs/design/protocol.md. It performs no I/O,
+// and is empty for another volume.
 //
 // A chunk is *used* from the admission of a write to it, until every holder has zeros there and a
 // commit has stored that. So the used chunks include all that a holder maps. A write is admitted

@@ -2,7 +2,7 @@
 
 // A scheduled commit that would store only progress may wait, so that the commit rate of a large
 // cluster follows its written bytes instead of its volume count. The logs keep their records until
-// then, so no copy depends on it. See "Reclaim and truncation" in docs/protocol.md.
+// then, so no copy depends on it. See "Reclaim and truncation" in docs/design/protocol.md.
 
 #include "manager/state/stream_table.h"
 

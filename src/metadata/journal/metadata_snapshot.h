@@ -1,6 +1,6 @@
 #pragma once
 
-// Copies of metadata outside the metadata store; see docs/formats/metadata-snapshot.md.
+// Copies of metadata outside the metadata store; see docs/design/formats/metadata-snapshot.md.
 
 #include <array>
 #include <map>

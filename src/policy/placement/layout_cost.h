@@ -1,7 +1,7 @@
 #pragma once
 
 // The cost function of placement: the watts of a layout of first homes, and the tiers that
-// minimize them. See docs/placement.md.
+// minimize them. See docs/design/placement.md.
 
 #include <map>
 #include <optional>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The framing of RPC messages on a byte stream; see docs/formats/wire.md.
+// The framing of RPC messages on a byte stream; see docs/design/formats/wire.md.
 
 #include <cstdint>
 #include <string>

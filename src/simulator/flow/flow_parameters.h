@@ -1,7 +1,7 @@
 #pragma once
 
 // The constants of the flow model. The first group is fitted to request-level runs, and must be
-// fitted again when the data path changes; see docs/flow-model.md.
+// fitted again when the data path changes; see docs/evaluation/flow-model.md.
 
 #include <cstdint>
 

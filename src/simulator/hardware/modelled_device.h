@@ -16,8 +16,8 @@ namespace spindown {
 using DiskStateTimes = std::array<Duration, 7>;  // Indexed by DiskState.
 
 // Adds the timing, the power states and the energy meter of a disk profile to a device that holds
-// the data; see docs/disks.md. It spins at its construction, as after the boot of its server,
-// unless its slot is off. That is its state kOff.
+// the data; see docs/design/disks.md. It spins at its construction, as after the boot of its
+// server, unless its slot is off. That is its state kOff.
 //
 // A read goes to `medium` at once, and a write when the drive starts it. A command completes when
 // both that and its modelled access have.

@@ -7,8 +7,8 @@
 
 namespace spindown {
 
-// The command queue and the mechanics of a drive; see docs/disks.md. It reads no clock, so a late
-// timer changes no result.
+// The command queue and the mechanics of a drive; see docs/design/disks.md. It reads no clock, so a
+// late timer changes no result.
 class PlatterModel {
  public:
   static constexpr uint32_t kQueueDepth = 32;

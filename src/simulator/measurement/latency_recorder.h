@@ -1,7 +1,7 @@
 #pragma once
 
-// Request statistics by 15-minute window; see "Measurement" in docs/simulator.md. All times count
-// from the start of the run.
+// Request statistics by 15-minute window; see "Measurement" in docs/evaluation/simulator.md. All
+// times count from the start of the run.
 
 #include <nlohmann/json_fwd.hpp>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The BMC simulator of one host; see docs/bmc.md.
+// The BMC simulator of one host; see docs/reference/bmc.md.
 
 #include <filesystem>
 #include <functional>

@@ -11,7 +11,7 @@ namespace spindown {
 
 using RedfishSystems = std::map<std::string, ServerPowerModel*, std::less<>>;  // By ID.
 
-// Answers one request to the Redfish subset of docs/bmc.md.
+// Answers one request to the Redfish subset of docs/reference/bmc.md.
 HttpResponse HandleRedfishRequest(const HttpRequest& request, const BmcCredentials& credentials,
                                   const RedfishSystems& systems);
 
