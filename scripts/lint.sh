@@ -23,6 +23,8 @@ list_files() {
 check_files clang-format clang-format-22 --dry-run --Werror < <(list_files '*.cc' '*.h')
 check_files layers /usr/bin/python3 scripts/check_layers.py < <(list_files 'src/*.cc' 'src/*.h')
 check_files schema /usr/bin/python3 scripts/check_schema.py < <(list_files src/schema.txt)
+check_files docs /usr/bin/python3 scripts/check_docs.py \
+  < <(list_files '*.md' '*.cc' '*.h' '*.py' '*.sh' '*.yml' '*.js' '*CMakeLists.txt' Makefile)
 check_files shellcheck shellcheck --external-sources < <(list_files '*.sh' .ci/run packaging/debian)
 check_files black /usr/bin/python3 -m black --check --diff --quiet < <(list_files '*.py')
 check_files flake8 /usr/bin/python3 -m flake8 < <(list_files '*.py')

@@ -1,4 +1,4 @@
-"""Checks a history against the promises of docs/guarantees.md.
+"""Checks a history against the promises of docs/concepts.md.
 
 A volume has one writing connection at a time, and its overlapping writes take effect in their
 order of sending. The writes that take effect on a sector therefore do so in the order of their

@@ -1,4 +1,4 @@
-"""Faults within the fault model of docs/guarantees.md. Each function ends its own fault."""
+"""Faults within the fault model of docs/concepts.md. Each function ends its own fault."""
 
 import asyncio
 import shutil
