@@ -33,7 +33,7 @@ def make_snapshot_read(values, start_time):
 
 
 def list_violated_promises(records):
-    creation = Record("create", "v", 0, 0.1, sector_count=2, is_thin=True)
+    creation = Record("create", "v", 0, 0.1, sector_count=2, allows_enospc=True, is_thin=True)
     return list(check_history([creation, *records]).violations)
 
 

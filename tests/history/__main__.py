@@ -62,7 +62,8 @@ async def start_cluster(context: Context, profile: Profile) -> None:
         return len(context.status["nodes"]) == profile.node_count
 
     assert await wait_until(has_all_nodes, 120), f"expected {profile.node_count} nodes"
-    context.allows_enospc = profile.is_overcommitted
+    context.is_overcommitted = profile.is_overcommitted
+    context.has_small_logs = profile.has_small_logs
     for index, size_mib in enumerate(profile.volume_sizes_mib):
         volume_class = generator.choice(["standard", "standard", "archive", "latency"])
         uri = await context.create_volume(f"v{index}", size_mib, "--class", volume_class)
@@ -70,8 +71,9 @@ async def start_cluster(context: Context, profile: Profile) -> None:
         if profile.is_overcommitted:
             starts = range(0, size_mib * MIB_SECTOR_COUNT, 4 * MIB_SECTOR_COUNT)
             regions = [range(start, start + 4 * MIB_SECTOR_COUNT) for start in starts]
-        context.add_workload(f"v{index}", uri, regions, 150 / (index + 1))
+        context.add_workload(f"v{index}", uri, regions, profile.rate / (index + 1))
     for workload in context.workloads:
+        workload.phases = profile.phases
         workload.start()
     context.status = await hosts.get_status() or context.status
 

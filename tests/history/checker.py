@@ -51,6 +51,7 @@ class VolumeState:
     """Sector i has values[i], or the value of a write with an ID above floors[i]."""
 
     def __init__(self, creation: Record) -> None:
+        self.allows_enospc = creation.allows_enospc
         self.is_thin = creation.is_thin
         self.is_clone = bool(creation.source)
         self.has_lost_logs = False
@@ -177,8 +178,10 @@ class Checker:
     def end_write(self, write: Record) -> None:
         volume = self.volumes[write.volume]
         del volume.pending_writes[write.write_id]
-        if volume.is_thin and write.error == errno.ENOSPC:
-            self.verdict.check_counts["thin-refusal-has-no-effect"] += volume.is_refused(write)
+        if volume.allows_enospc and write.error == errno.ENOSPC:
+            is_refused = volume.is_refused(write)
+            promise = "thin-refusal-has-no-effect" if is_refused else "P4-refusal-is-enospc"
+            self.verdict.add_check(promise, True, "")
         elif write.error is not None:
             self.verdict.add_check("P4-no-request-fails", write.error == 0, write)
         if write.error != 0:

@@ -52,7 +52,7 @@ class Context:
         self.busy_resources: set[str] = set()
         self.status: JsonObject = {}  # The last one that a leader has returned.
         self.name_count = 0
-        self.allows_enospc = False
+        self.is_overcommitted = self.has_small_logs = False  # As in the Profile.
         # The boot ID of each damaged node that has not rejoined.
         self.damaged_nodes: dict[str, int] = {}
 
@@ -140,11 +140,10 @@ class Context:
         workload = Workload(key, regions, rate, self.recorder, self.generator.random())
         workload.name, workload.export_name = name, get_export_name(uri)
         sector_count = max(region.stop for region in regions)
-        self.recorder.append(
-            Record(
-                "create", key, sector_count=sector_count, source=source, is_thin=self.allows_enospc
-            )
-        )
+        creation = Record("create", key, sector_count=sector_count, source=source)
+        creation.is_thin = self.is_overcommitted
+        creation.allows_enospc = self.is_overcommitted or self.has_small_logs
+        self.recorder.append(creation)
         self.workloads.append(workload)
         return workload
 

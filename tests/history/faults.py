@@ -60,6 +60,13 @@ async def interrupt_nodes(context: Context) -> None:
     await interrupt_hosts(context, nodes, context.select_duration())
 
 
+async def interrupt_manager(context: Context) -> None:
+    node = context.generator.choice(context.status["volumes"])["manager"]
+    if node not in context.hosts.racks:
+        raise Unavailable()
+    await interrupt_hosts(context, [node], context.generator.choice([0.1, 1, 3]))
+
+
 async def interrupt_node_until_repair(context: Context) -> None:
     await interrupt_hosts(context, context.select_nodes(), context.generator.uniform(8, 20))
 

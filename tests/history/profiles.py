@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from history import faults, operations, scenarios
 from history.context import Context
+from history.workload import PHASES
 
 Action = Callable[[Context], Awaitable[None]]
 
@@ -45,6 +46,10 @@ class Profile:
     has_schedule: bool = False
     # The requests cover the whole volumes, and may fail with ENOSPC.
     is_overcommitted: bool = False
+    # Writes may wait for log space beyond their timeout, and fail with ENOSPC.
+    has_small_logs: bool = False
+    rate: float = 150  # Requests per second to the busiest volume.
+    phases: list[str] = field(default_factory=PHASES.copy)
     first_scenarios: list[Action] = field(default_factory=list)
     last_scenarios: list[Action] = field(default_factory=list)
 
@@ -72,6 +77,30 @@ PROFILES = {
         rack_count=3,
         volume_sizes_mib=[256, 128, 512, 1024, 1024, 768, 768, 512],
         actions=FAULTS | OPERATIONS | {operations.shed_servers: 30, operations.drain_node: 6},
+    ),
+    "overlaps": Profile(
+        node_count=6,
+        rack_count=3,
+        volume_sizes_mib=[128, 128],
+        actions={
+            faults.interrupt_manager: 20,
+            faults.partition_network: 4,
+            faults.interrupt_control_host: 2,
+            faults.erase_disks: 1,
+            operations.create_snapshots: 3,
+        },
+        settings={"cluster.time_scale": 4, "node.boot_seconds": 2},
+        rate=600,
+        phases=["overlap"],
+    ),
+    "small-logs": Profile(
+        node_count=8,
+        rack_count=4,
+        volume_sizes_mib=[128, 256, 256, 128],
+        actions=FAULTS | {operations.shed_servers: 20},
+        settings={"disk.log_capacity": "4M", "manager.request_timeout_seconds": 20},
+        has_small_logs=True,
+        phases=["write_only", "mixed", "overlap"],
     ),
     "lost-logs": Profile(
         node_count=16,

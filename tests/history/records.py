@@ -14,6 +14,7 @@ class Record:
     """kind selects the meaning of the other fields.
 
     create:      volume has sector_count sectors, with the contents of the snapshot source or zeros.
+                 With allows_enospc it may refuse writes, which then have no effect if is_thin.
     write, zero: A request with write_id, which grows in the order of sending.
     read:        runs lists (sector count, value). A value is a write_id, or 0 for zeros.
     snapshot:    source names a snapshot of volume. Those with equal cut_name show one instant.
@@ -39,6 +40,7 @@ class Record:
     runs: list[tuple[int, int]] = field(default_factory=list)
     source: str = ""
     cut_name: str = ""
+    allows_enospc: bool = False
     is_thin: bool = False
     promise: str = ""
     is_kept: bool = True

@@ -27,7 +27,7 @@ async def check_recovery(context: Context) -> None:
     start_time, recorder = time.monotonic(), context.recorder
 
     def list_stalled_volumes() -> list[str]:
-        kinds = ["read"] if context.allows_enospc else ["read", "write"]
+        kinds = ["read"] if context.is_overcommitted else ["read", "write"]
         workloads = [
             workload
             for workload in context.workloads

@@ -32,6 +32,7 @@ class Workload:
         self.tasks: list[asyncio.Task[None]] = []
         self.is_running = False
         self.success_times = {"read": 0.0, "write": 0.0}
+        self.phases = PHASES
         self.phase, self.phase_end_time = "mixed", 0.0
         self.last_write_sector, self.last_write_region = regions[0].start, regions[0]
 
@@ -103,7 +104,7 @@ class Workload:
             if now - min(pending.values(), default=now) > timeout_seconds:
                 break
             if now > self.phase_end_time:
-                self.set_phase(generator.choice(PHASES), generator.uniform(2, 12))
+                self.set_phase(generator.choice(self.phases), generator.uniform(2, 12))
             mean_count = self.rate * TICK_SECONDS * (1 if role == "writer" else 0.4)
             count = int(mean_count * generator.uniform(0, 2) + generator.random())
             if self.phase == "overlap" and role == "writer" and generator.random() < 0.05:
