@@ -21,7 +21,7 @@ from pathlib import Path
 from history.checker import Verdict, check_history
 from history.context import MIB_SECTOR_COUNT, Context, Unavailable
 from history.faults import stop_all_hosts
-from history.hosts import Hosts, wait_until
+from history.hosts import GATEWAY_HOSTS, Hosts, wait_until
 from history.monitors import monitor_schedule, monitor_status
 from history.profiles import DAMAGES, PROFILES, Action, Profile
 from history.records import Record, Recorder, load_history
@@ -56,12 +56,13 @@ async def start_cluster(context: Context, profile: Profile) -> None:
     for index in range(profile.node_count):
         hosts.add_node(f"r{index % profile.rack_count + 1}")
 
-    async def has_all_nodes() -> bool:
+    async def has_all_hosts() -> bool:
         hosts.restart_exited_hosts()
-        context.status = await hosts.get_status() or {"nodes": []}
-        return len(context.status["nodes"]) == profile.node_count
+        context.status = await hosts.get_status() or {"nodes": [], "gateways": []}
+        host_counts = len(context.status["nodes"]), len(context.status["gateways"])
+        return host_counts == (profile.node_count, len(GATEWAY_HOSTS))
 
-    assert await wait_until(has_all_nodes, 120), f"expected {profile.node_count} nodes"
+    assert await wait_until(has_all_hosts, 120), "status lacks a node or a gateway after 120 s"
     context.is_overcommitted = profile.is_overcommitted
     context.has_small_logs = profile.has_small_logs
     for index, size_mib in enumerate(profile.volume_sizes_mib):

@@ -82,9 +82,8 @@ async def check_rename(context: Context) -> None:
     context.recorder.record_observation("rename", result.returncode == 1, "a client is connected")
     connection.close()
     await workload.stop()
-    old_exports.add(
-        (await context.repeat_command("volume", "fence", old_name)).stdout.split("/")[-1]
-    )
+    result = await context.repeat_command("volume", "fence", old_name)
+    old_exports.add(get_export_name(result.stdout))
     result = await context.repeat_command("volume", "rename", old_name, new_name)
     workload.name, workload.export_name = new_name, get_export_name(result.stdout)
     workload.start()
@@ -92,7 +91,7 @@ async def check_rename(context: Context) -> None:
     context.add_workload(old_name, uri.stdout, context.select_regions(128), 5).start()
     for export_name in sorted(old_exports):
         for gateway in GATEWAY_HOSTS:
-            connection = await Connection.open(gateway, export_name.strip())
+            connection = await Connection.open(gateway, export_name)
             context.recorder.record_observation("rename", not connection, f"{export_name} opens")
 
 
