@@ -51,8 +51,11 @@ def test_third_replica_survives_two_destroyed_nodes_and_can_be_removed(start_clu
     cluster.run("volume", "delete", "lowered", "--force")
 
     original_homes = cluster.get_volume("raised")["homes"]
-    cluster.run("volume", "set-replicas", "raised", 3)
+    output = cluster.run("volume", "set-replicas", "raised", 3).stdout
+    assert "of free space" not in output, "the cluster does not lack space"
     cluster.wait_for_volume("raised", replicas=3, redundancy=3, offloaded_bytes=0)
+    events = cluster.run("events").stdout
+    assert "fewer homes than replicas" in events and "its disk is lost" not in events
     for node in original_homes:
         cluster.run("node", "remove", node, "--destroyed")
     assert cluster.connect("raised").pread(MIB, 0) == b"raised".ljust(MIB)

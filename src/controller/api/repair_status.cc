@@ -65,7 +65,8 @@ std::string DescribeRepair(const LeaderView& view, const VolumeEntry& volume,
   if (status.has_lost_records) return "waits for `volume accept-loss`";
   if (status.redundancy == 0) return "waits for a server with an intact copy";
   if (status.unplaced_bytes > 0) {
-    return fmt::format("waits for {} of free space", FormatSize(status.unplaced_bytes));
+    return fmt::format("waits for the placement of {} in free space",
+                       FormatSize(status.unplaced_bytes));
   }
   for (const RunState& run : volume.observation.state.runs) {
     const NodeEntry* const node = FindAwaitedNode(view.cluster, run);

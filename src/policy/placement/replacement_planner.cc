@@ -186,9 +186,11 @@ class ReplacementPlanner {
       return;
     }
     if (!reused_home) space_.Reserve(request, *target, request.min_size);
-    const bool is_drain = source && !lost_disks_.contains(*source);
-    moves_.push_back({volume.id, run.index, source, target,
-                      is_drain ? "its node is being drained" : "its disk is lost"});
+    const char* reason = "its run has fewer homes than replicas";
+    if (source) {
+      reason = lost_disks_.contains(*source) ? "its disk is lost" : "its node is being drained";
+    }
+    moves_.push_back({volume.id, run.index, source, target, reason});
     run.disks = std::move(disks);
   }
 
