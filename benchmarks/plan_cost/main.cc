@@ -98,16 +98,18 @@ class PlanBenchmark {
   void AddVolume(VolumeRecord record) {
     VolumeObservation& volume = cluster_.volumes[record.id];
     std::set<DiskId> disks;
+    std::vector<RunState> runs;
     for (const RunPlacement& run : record.runs) {
-      RunState& state = volume.state.runs.emplace_back();
+      RunState& state = runs.emplace_back();
       for (const DiskId disk : run.disks) {
         state.homes.push_back({.disk = disk});
         disks.insert(disk);
         AddToChecksum(disk);
       }
     }
-    for (const DiskId disk : disks) volume.report.home_disks.push_back({.disk = disk});
-    volume.report.phase = ManagerPhase::kServing;
+    for (const DiskId disk : disks) volume.report.GetMutable().home_disks.push_back({.disk = disk});
+    volume.report.GetMutable().phase = ManagerPhase::kServing;
+    volume.state.runs = runs;
     volume.record = std::move(record);
   }
 
@@ -118,12 +120,12 @@ class PlanBenchmark {
       if ((elapsed + (id / 100 * kStep)) % interval != 0s) continue;
       changed_ids_.push_back(id);
       VolumeObservation& volume = cluster_.volumes.at(id);
-      VolumeCounters& counters = volume.report.counters;
+      VolumeCounters& counters = volume.report.GetMutable().counters;
       counters.read_count += is_read ? random_() % 16 : 0;
       counters.home_read_count += is_read ? random_() % 4 : 0;
       counters.write_count += 12;
       counters.written_bytes += 12 * (12 * kKiB);
-      for (HomeDiskReport& disk : volume.report.home_disks) {
+      for (HomeDiskReport& disk : volume.report.GetMutable().home_disks) {
         disk.pending_bytes = kMiB;
         disk.pending_age = 1min;
       }

@@ -43,7 +43,7 @@ Task<> AvailabilityChecker::CheckVolumesDuringFault() {
       if (!CanServe(node, context_.GetMetadata<VolumeState>(volume))) continue;
       context_.ReportViolation("availability: volume {} has not served for {} s, but {} could [{}]",
                                volume, (GetServiceTimeout() + slot_time) / 1s, FormatNodeName(node),
-                               leader.observation().volumes.at(volume).report.blocked_reason);
+                               leader.observation().volumes.at(volume).report->blocked_reason);
     }
   }
   spdlog::info("restore all links");

@@ -25,14 +25,14 @@ std::string FindRunObstacle(const ClusterObservation& cluster, const RunState& r
 
 std::string FindVolumeObstacle(const ClusterObservation& cluster, const VolumeObservation& volume,
                                const VolumeState& state) {
-  if (volume.report.phase != ManagerPhase::kServing) return "it does not serve";
-  if (state.runs.size() != volume.record.runs.size()) return "a resize is incomplete";
+  if (volume.report->phase != ManagerPhase::kServing) return "it does not serve";
+  if (state.runs.size() != volume.record->runs.size()) return "a resize is incomplete";
   for (const RunState& run : state.runs) {
-    std::string obstacle = FindRunObstacle(cluster, run, volume.record.replica_count);
+    std::string obstacle = FindRunObstacle(cluster, run, volume.record->replica_count);
     if (!obstacle.empty()) return obstacle;
   }
-  if (volume.report.offloaded_bytes == 0) return {};
-  return fmt::format("{} bytes are off-loaded", volume.report.offloaded_bytes);
+  if (volume.report->offloaded_bytes == 0) return {};
+  return fmt::format("{} bytes are off-loaded", volume.report->offloaded_bytes);
 }
 
 }  // namespace
@@ -45,7 +45,7 @@ std::string FindConvergenceObstacle(SimulationContext& context) {
     const std::string obstacle =
         FindVolumeObstacle(cluster, volume, context.GetMetadata<VolumeState>(id));
     if (obstacle.empty()) continue;
-    return fmt::format("volume {}: {} [{}]", id, obstacle, volume.report.blocked_reason);
+    return fmt::format("volume {}: {} [{}]", id, obstacle, volume.report->blocked_reason);
   }
   for (const auto& [id, node] : cluster.nodes) {
     if (node.record.is_removed) continue;

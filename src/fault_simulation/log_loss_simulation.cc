@@ -149,7 +149,7 @@ class LogLossSimulation {
       return leader->cluster().volumes().at(kVolume);
     };
     Leader* leader = co_await cluster_.WaitForLeader();
-    while (get_volume(leader).observation.report.lost_streams.empty()) {
+    while (get_volume(leader).observation.report->lost_streams.empty()) {
       if (leader->cluster().IsServing(get_volume(leader))) co_return false;
       co_await context_.clock.SleepFor(1s);
       leader = co_await cluster_.WaitForLeader();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/codec.h"
 #include "base/protobuf.h"
 
 namespace spindown::fault_simulation {
@@ -10,13 +11,11 @@ namespace {
 
 auto EncodeObservation(const VolumeObservation& volume, bool includes_runs) {
   const VolumeCommand command = volume.command.value_or(VolumeCommand());
-  VolumeReport report = volume.report;
-  report.homes.clear();
-  VolumeState state = volume.state;
-  if (!includes_runs) state.runs.clear();
-  return std::tuple(EncodeProtobuf(volume.record), EncodeProtobuf(state), EncodeProtobuf(report),
-                    volume.manager, volume.manager_hold_end, volume.command.has_value(),
-                    command.should_sleep, command.time);
+  ObservedState state = volume.state;
+  if (!includes_runs) state.runs = {};
+  return std::tuple(EncodeProtobuf(*volume.record), EncodeToString(state),
+                    EncodeProtobuf(*volume.report), volume.manager, volume.manager_hold_end,
+                    volume.command.has_value(), command.should_sleep, command.time);
 }
 
 // Returns what differs first, or an empty string.

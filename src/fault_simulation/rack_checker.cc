@@ -210,7 +210,7 @@ bool RackChecker::HasExemptionEnded(const RunExemption& exemption) {
   ExemptionProgress& progress = exemption_progress_.at(exemption);
   const auto volume = leader->observation().volumes.find(exemption.volume);
   if (volume == leader->observation().volumes.end() ||
-      volume->second.report.record_revision <= progress.record_revision) {
+      volume->second.report->record_revision <= progress.record_revision) {
     return false;
   }
   progress.state_revisions.insert(GetRevision<VolumeState>(context_, exemption.volume));

@@ -109,7 +109,7 @@ Task<> RepairSimulation::ReclaimAll() {
     (co_await cluster_.WaitForLeader())->SetReclaimAll(true);
     co_await world_.clock().SleepFor(kReportTime);
     Leader* const leader = co_await cluster_.WaitForLeader();
-    is_done = leader->observation().volumes.at(kVolume).report.offloaded_bytes == 0;
+    is_done = leader->observation().volumes.at(kVolume).report->offloaded_bytes == 0;
     leader->SetReclaimAll(!is_done);
   }
 }

@@ -58,7 +58,7 @@ void StatusChecker::CheckCopyCounts() {
     if (report.layout_revision > volume.state_revision && !report.homes.empty()) {
       CheckHomes(cluster, MakeReportedState(report), reported);
     } else if (!volume.observation.state.runs.empty()) {
-      CheckHomes(cluster, volume.observation.state, reported);
+      CheckHomes(cluster, volume.observation.state.UnpackCopies(), reported);
     }
   }
   if (reported == scanned_copies_ && now < next_scan_time_) return;
@@ -81,7 +81,7 @@ void StatusChecker::LowerOutdatedCounts(Leader& leader, ReportedCopies& reported
         return stream.IsOnPair(copies.disks);
       };
       if (std::ranges::any_of(stream.members, is_down) &&
-          std::ranges::none_of(volume.observation.report.stream_copies, is_same_pair) &&
+          std::ranges::none_of(volume.observation.report->stream_copies, is_same_pair) &&
           (refresh_ || !refreshed_streams_.contains({id, stream.id}))) {
         streams.emplace(id, stream.id);
         const auto running_count =

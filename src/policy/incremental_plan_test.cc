@@ -23,7 +23,7 @@ class IncrementalPlanTest : public PolicyFixture {
 
   VolumeId AddVolume(VolumeClass volume_class = VolumeClass::kStandard) {
     const VolumeId id = CreateVolume(150 * kGiB, volume_class);
-    VolumeReport& report = ChangeVolume(id).report;
+    VolumeReport& report = ChangeVolume(id).report.GetMutable();
     report.phase = ManagerPhase::kServing;
     for (const size_t gear : {0, 1}) {
       for (const DiskId disk : ListDisks(id, gear)) report.home_disks.push_back({.disk = disk});
@@ -79,7 +79,7 @@ TEST_F(IncrementalPlanTest, PlanWithoutAChangeUpdatesNoVolume) {
 
 TEST_F(IncrementalPlanTest, StalledReadWakesOnlyItsVolumeUntilTheBurstEnds) {
   RunUntilAllVolumesSleep();
-  VolumeCounters& counters = ChangeVolume(10).report.counters;
+  VolumeCounters& counters = ChangeVolume(10).report.GetMutable().counters;
   counters.read_count = counters.home_read_count = counters.stalled_read_count = 1;
   RunPlan();
   EXPECT_THAT(plan_.updated_volumes, Optional(ElementsAre(10)));
@@ -114,8 +114,8 @@ TEST_F(IncrementalPlanTest, TotalsEqualRebuiltOnesUnderRandomReports) {
     const VolumeId id = 1 + (random() % (1 + (random() % kVolumeCount)));
     VolumeObservation& volume = ChangeVolume(id);
     if (step / 500 % 2 == 0) RecordReads(id, random() % 50);
-    volume.report.counters.write_count += random() % 20000;
-    for (HomeDiskReport& disk : volume.report.home_disks) {
+    volume.report.GetMutable().counters.write_count += random() % 20000;
+    for (HomeDiskReport& disk : volume.report.GetMutable().home_disks) {
       disk.pending_bytes = random() % 3 * kGiB;
       disk.pending_age = std::chrono::minutes(random() % 300);
     }

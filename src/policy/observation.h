@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/copy_on_write.h"
+#include "base/packed_vector.h"
 #include "metadata/power_records.h"
 #include "metadata/schema.h"
 #include "rpc/control_messages.h"
@@ -43,16 +45,42 @@ struct VolumeCommand {
   TimePoint time;
 };
 
+// The members of a VolumeState that the leader reads. Unpacked, the homes of 30,000 volumes would
+// take 135 MiB.
+struct ObservedState {
+  static ObservedState FromStored(VolumeState state) {
+    return {.id = state.id,
+            .streams = std::move(state.streams),
+            .runs = state.runs,
+            .allocated = std::move(state.allocated),
+            .lost_ranges = std::move(state.lost_ranges),
+            .lost_snapshots = std::move(state.lost_snapshots),
+            .snapshot_loss_version = state.snapshot_loss_version,
+            .is_loss_provisional = state.is_loss_provisional};
+  }
+  // Returns a VolumeState with only the ID, the streams and the runs.
+  VolumeState UnpackCopies() const { return {.id = id, .streams = streams, .runs = runs.Unpack()}; }
+
+  VolumeId id = 0;
+  std::vector<StreamRecord> streams;
+  PackedVector<RunState> runs;
+  std::vector<ByteRange> allocated;  // The controller extends it to whole runs.
+  std::vector<ByteRange> lost_ranges;
+  std::vector<Version> lost_snapshots;
+  Version snapshot_loss_version;
+  bool is_loss_provisional = false;
+};
+
+// The event loop and the policy's thread share the record and the report.
 struct VolumeObservation {
-  VolumeRecord record;  // A policy must not depend on `record.name`.
+  CopyOnWrite<VolumeRecord> record;  // A policy must not depend on its name.
   // Its streams and homes are current; its watermarks and indexes are not. A policy's copy has no
   // runs if all their homes are placed, complete and verified.
-  VolumeState state;
+  ObservedState state;
   uint64_t change_count = 0;  // Incremented when `record` or `state` changes.
   NodeId manager = 0;
-  // The latest report. The controller keeps its counters cumulative across epochs. A policy must
-  // not depend on `report.homes`.
-  VolumeReport report;
+  // The latest report. The controller keeps its counters cumulative across epochs.
+  CopyOnWrite<VolumeReport> report;
   std::optional<VolumeCommand> command;
   // Model time. This policy has not chosen `manager`, but keeps it until then if its node stays on.
   TimePoint manager_hold_end = TimePoint::min();

@@ -59,14 +59,14 @@ class PolicyFixture : public testing::Test {
     const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, lost_disks);
     for (const HomeMove& move : moves) {
       VolumeObservation& volume = cluster_.volumes.at(move.volume);
-      EXPECT_TRUE(ApplyMove(volume.record, move));
+      EXPECT_TRUE(ApplyMove(volume.record.GetMutable(), move));
       ++volume.change_count;
     }
     return moves.size();
   }
 
   void RecordReads(VolumeId id, uint64_t count) {
-    VolumeCounters& counters = cluster_.volumes.at(id).report.counters;
+    VolumeCounters& counters = cluster_.volumes.at(id).report.GetMutable().counters;
     counters.read_count += count;
     counters.home_read_count += count;
     if (IsSpinning(GetDisk(GetHome(id, 0)).state)) return;
@@ -75,7 +75,7 @@ class PolicyFixture : public testing::Test {
   }
 
   DiskId GetHome(VolumeId id, size_t gear) const {
-    return cluster_.volumes.at(id).record.runs.front().disks.at(gear);
+    return cluster_.volumes.at(id).record->runs.front().disks.at(gear);
   }
   DiskReport& GetDisk(DiskId id) { return cluster_.nodes.at(id.node).disks.at(id.index); }
   bool IsPowered(NodeId id) const { return plan_.nodes.at(id).should_be_powered; }
@@ -96,7 +96,7 @@ class PolicyFixture : public testing::Test {
 
   std::set<DiskId> ListDisks(VolumeId id, size_t gear) const {
     std::set<DiskId> disks;
-    for (const RunPlacement& run : cluster_.volumes.at(id).record.runs) {
+    for (const RunPlacement& run : cluster_.volumes.at(id).record->runs) {
       disks.insert(run.disks.at(gear));
     }
     return disks;

@@ -28,7 +28,7 @@ TEST_F(PowerPolicyTest, UnreadVolumeStartsAwakeAndSleepsWithinThirtyMinutes) {
 TEST_F(PowerPolicyTest, SustainedWriterKeepsEveryHomeSpinningUntilItsBacklogIsReclaimed) {
   StartCluster(10, 4);
   const VolumeId volume = CreateVolume(kTiB);
-  VolumeReport& report = cluster_.volumes.at(volume).report;
+  VolumeReport& report = cluster_.volumes.at(volume).report.GetMutable();
   const auto write_for = [&](Duration duration, uint64_t bytes_per_second) {
     for (; duration > 0s; duration -= kStep) {
       report.counters.written_bytes += bytes_per_second * (kStep / 1s);
@@ -54,13 +54,14 @@ TEST_F(PowerPolicyTest, SustainedWritersLogBeyondTheCoreAndNotOnTheHomesThatThey
   for (VolumeId id = 1; id <= 16; ++id) {
     for (const size_t gear : {0, 1}) {
       filled_disks.insert(GetHome(id, gear));
-      cluster_.volumes.at(id).report.home_disks.push_back(
+      cluster_.volumes.at(id).report.GetMutable().home_disks.push_back(
           {.disk = GetHome(id, gear), .pending_bytes = kGiB});
     }
   }
   for (Duration time{}; time < 20min; time += kStep) {
     for (VolumeId id = 1; id <= 16; ++id) {
-      cluster_.volumes.at(id).report.counters.written_bytes += 60 * kMiB * (kStep / 1s);
+      cluster_.volumes.at(id).report.GetMutable().counters.written_bytes +=
+          60 * kMiB * (kStep / 1s);
     }
     RunFor(kStep);
   }
@@ -124,7 +125,7 @@ TEST_F(PowerPolicyTest, OverloadThatViolatesAWindowHoldsSecondHomesForTwoHours) 
   const VolumeId volume = CreateVolume(kGiB);
   read_rates_[volume] = 200;
   RunFor(1min);
-  cluster_.volumes.at(volume).report.counters.slow_read_count += 1000;
+  cluster_.volumes.at(volume).report.GetMutable().counters.slow_read_count += 1000;
   for (const DiskId disk : ListDisks(volume, 0)) GetDisk(disk).slow_client_read_count += 1000;
   read_rates_[volume] = 5;
   RunFor(110min);
@@ -139,7 +140,7 @@ TEST_F(PowerPolicyTest, QueueingOnManyVolumesActivatesTheirSecondHomes) {
   for (VolumeId id = 1; id <= kVolumeCount; ++id) read_rates_[CreateVolume(700 * kGiB)] = 20;
   for (Duration elapsed{}; elapsed < 20min; elapsed += kStep) {
     for (VolumeId id = 1; id <= 10; ++id) {
-      cluster_.volumes.at(id).report.counters.slow_read_count += 10;
+      cluster_.volumes.at(id).report.GetMutable().counters.slow_read_count += 10;
       for (const DiskId disk : ListDisks(id, 0)) GetDisk(disk).slow_client_read_count += 5;
     }
     RunFor(kStep);
@@ -153,7 +154,7 @@ TEST_F(PowerPolicyTest, ReadsThatTheNetworkDelaysActivateNoSecondHome) {
   const VolumeId volume = CreateVolume(500 * kGiB);
   read_rates_[volume] = 20;
   for (Duration elapsed{}; elapsed < 20min; elapsed += kStep) {
-    cluster_.volumes.at(volume).report.counters.slow_read_count += 50;
+    cluster_.volumes.at(volume).report.GetMutable().counters.slow_read_count += 50;
     RunFor(kStep);
   }
   EXPECT_EQ(GetState(volume), kReduced);
@@ -165,7 +166,7 @@ TEST_F(PowerPolicyTest, SlowSeeksActivateNoSecondHomeButQueueingDoes) {
   const VolumeId volume = CreateVolume(500 * kGiB);
   read_rates_[volume] = 10;
   const auto run_with_slow_reads = [&](Duration latency) {
-    VolumeReport& report = cluster_.volumes.at(volume).report;
+    VolumeReport& report = cluster_.volumes.at(volume).report.GetMutable();
     const auto index =
         std::ranges::lower_bound(kReadLatencyBounds, latency) - kReadLatencyBounds.begin();
     for (Duration elapsed{}; elapsed < 30min; elapsed += kStep) {
@@ -199,7 +200,8 @@ TEST_F(PowerPolicyTest, SteepRiseOfWritesSplitsLogGroupWithinTwoReports) {
   RunFor(1min);
   ASSERT_EQ(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
   for (int report_index = 0; report_index < 2; ++report_index) {
-    for (auto& [id, volume] : cluster_.volumes) volume.report.counters.written_bytes += 300 * kMiB;
+    for (auto& [id, volume] : cluster_.volumes)
+      volume.report.GetMutable().counters.written_bytes += 300 * kMiB;
     RunFor(kStep);
   }
   EXPECT_NE(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
@@ -227,7 +229,8 @@ TEST_F(PowerPolicyTest, SteepRiseOfSmallWritesSpreadsLogGroupsOverRacks) {
   for (int count = 0; count < 3; ++count) CreateVolume(48 * kTiB);
   RunFor(1min);
   for (int report_index = 0; report_index < 2; ++report_index) {
-    for (auto& [id, volume] : cluster_.volumes) volume.report.counters.write_count += 30'000;
+    for (auto& [id, volume] : cluster_.volumes)
+      volume.report.GetMutable().counters.write_count += 30'000;
     RunFor(kStep);
   }
   std::set<std::string> racks;
@@ -531,7 +534,7 @@ TEST_F(PowerCapTest, ShedAbortsABootInsteadOfWaitingForADrain) {
   AddStream(draining, GetHome(1, 0).node);
   cluster_.nodes.at(draining).power_state = NodePowerState::kDraining;
   cluster_.nodes.at(booting).power_state = NodePowerState::kBooting;
-  cluster_.volumes.at(1).report.home_disks = {
+  cluster_.volumes.at(1).report.GetMutable().home_disks = {
       {.disk = {booting, 0}, .pending_bytes = 10 * kGiB, .pending_age = 24h}};
   EXPECT_TRUE(
       policy_->PreviewCap(cluster_, {.max_machine_count = 9}).nodes.at(booting).should_be_powered);
@@ -557,7 +560,7 @@ TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
   cluster_.cap = {.max_machine_count = 7};
   RunFor(1min);
   const auto set_backlog_age = [&](VolumeId id, Duration age) {
-    VolumeReport& report = cluster_.volumes.at(id).report;
+    VolumeReport& report = cluster_.volumes.at(id).report.GetMutable();
     report.backlog_fraction = 0.7;
     report.home_disks = {{.disk = GetHome(id, 1), .pending_bytes = kGiB, .pending_age = age}};
   };
@@ -566,8 +569,8 @@ TEST_F(PowerCapTest, FreeSlotRotatesAmongUrgentBacklogs) {
   cluster_.cap = {.max_machine_count = 8};
   RunFor(kStep);
   set_backlog_age(1, 1h);
-  cluster_.volumes.at(6).report.phase = ManagerPhase::kServing;
-  cluster_.volumes.at(6).report.needed_nodes = {GetHome(6, 1).node};
+  cluster_.volumes.at(6).report.GetMutable().phase = ManagerPhase::kServing;
+  cluster_.volumes.at(6).report.GetMutable().needed_nodes = {GetHome(6, 1).node};
   RunFor(kStep);
   EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
   set_backlog_age(1, 5s);
@@ -580,7 +583,7 @@ TEST_F(PowerCapTest, LogsOfBlockedRecoveryStayPowered) {
   StartBusyCluster();
   const NodeId node = plan_.shed_reserve.front();
   AddStream(node, GetHome(1, 0).node);
-  cluster_.volumes.at(1).report.needed_nodes = {GetHome(1, 0).node};
+  cluster_.volumes.at(1).report.GetMutable().needed_nodes = {GetHome(1, 0).node};
   cluster_.cap = {.max_machine_count = 7};
   RunFor(kStep);
   EXPECT_TRUE(IsPowered(node));
@@ -592,8 +595,8 @@ TEST_F(PowerCapTest, EmptyStreamOfABlockedRecoveryDoesNotPreventAnExchange) {
   VolumeObservation& volume = cluster_.volumes.at(CreateVolume(kGiB));
   RunFor(kStep);
   cluster_.nodes.at(5).power_state = NodePowerState::kFailed;
-  volume.report.epoch = 2;
-  volume.report.needed_nodes = {5};
+  volume.report.GetMutable().epoch = 2;
+  volume.report.GetMutable().needed_nodes = {5};
   volume.state.streams = {{.epoch = 1, .members = {{{.disk = {1, 0}}, {.disk = {5, 0}}}}},
                           {.epoch = 2, .members = {{{.disk = {2, 0}}, {.disk = {3, 0}}}}}};
   ++volume.change_count;

@@ -30,7 +30,7 @@ class RackConstraintTest : public PolicyFixture {
   size_t CountRuns(auto is_counted) const {
     size_t count = 0;
     for (const auto& [id, volume] : cluster_.volumes) {
-      count += std::ranges::count_if(volume.record.runs, is_counted);
+      count += std::ranges::count_if(volume.record->runs, is_counted);
     }
     return count;
   }
@@ -47,11 +47,12 @@ class RackConstraintTest : public PolicyFixture {
     do {
       ASSERT_LT(++round_count, 1000);
       for (auto& [id, volume] : cluster_.volumes) {
-        volume.state.runs.clear();
-        for (const RunPlacement& run : volume.record.runs) {
-          RunState& state = volume.state.runs.emplace_back();
+        std::vector<RunState> runs;
+        for (const RunPlacement& run : volume.record->runs) {
+          RunState& state = runs.emplace_back();
           for (const DiskId disk : run.disks) state.homes.push_back({.disk = disk});
         }
+        volume.state.runs = runs;
         ++volume.change_count;
       }
     } while (ApplyMoves(lost_disks) > 0);
@@ -180,7 +181,7 @@ TEST_F(RackConstraintTest, RepairWithinOneRackIsSeparatedWhenTheOtherReturns) {
   StartRacks(4, 2, 1);
   const VolumeId volume = CreateVolume(100 * kGiB);
   ConvergeHomes(SetRackState("r2", NodePowerState::kFailed));
-  EXPECT_EQ(CountSingleRackRuns(), cluster_.volumes.at(volume).record.runs.size());
+  EXPECT_EQ(CountSingleRackRuns(), cluster_.volumes.at(volume).record->runs.size());
   SetRackState("r2", NodePowerState::kOn);
   ConvergeHomes();
   EXPECT_EQ(CountSingleRackRuns(), 0);
@@ -190,23 +191,23 @@ TEST_F(RackConstraintTest, UnfinishedRepairWithinOneRackIsReverted) {
   StartRacks(6, 2, 4);
   const VolumeId volume = CreateVolume(100 * kGiB);
   ConvergeHomes();
-  const std::vector<RunPlacement> original_runs = cluster_.volumes.at(volume).record.runs;
+  const std::vector<RunPlacement> original_runs = cluster_.volumes.at(volume).record->runs;
   EXPECT_EQ(ApplyMoves(SetRackState("r2", NodePowerState::kFailed)), original_runs.size());
   SetRackState("r2", NodePowerState::kOn);
   ApplyMoves();
-  EXPECT_EQ(cluster_.volumes.at(volume).record.runs, original_runs);
+  EXPECT_EQ(cluster_.volumes.at(volume).record->runs, original_runs);
 }
 
 TEST_F(RackConstraintTest, RepairWhoseTargetFailsIsRevertedToItsSource) {
   StartRacks(9, 3, 4);
   const VolumeId volume = CreateVolume(100 * kGiB);
   ConvergeHomes();
-  const std::vector<RunPlacement> original_runs = cluster_.volumes.at(volume).record.runs;
+  const std::vector<RunPlacement> original_runs = cluster_.volumes.at(volume).record->runs;
   const std::string source_rack = GetRack(GetHome(volume, 1));
   StartAllMoves(SetRackState(source_rack, NodePowerState::kFailed));
   SetRackState(source_rack, NodePowerState::kOn);
   StartAllMoves(SetRackState(GetRack(GetHome(volume, 1)), NodePowerState::kFailed));
-  EXPECT_EQ(cluster_.volumes.at(volume).record.runs, original_runs);
+  EXPECT_EQ(cluster_.volumes.at(volume).record->runs, original_runs);
 }
 
 TEST_F(RackConstraintTest, RackLossDuringRepairsKeepsEveryRemainingHomeInThePlacement) {
@@ -226,7 +227,7 @@ TEST_F(RackConstraintTest, RackLossDuringRepairsKeepsEveryRemainingHomeInThePlac
       omitted_home_count +=
           std::ranges::count_if(volume.state.runs[index].homes, [&](const HomeRecord& home) {
             return GetRack(home.disk) != "r2" &&
-                   std::ranges::count(volume.record.runs[index].disks, home.disk) == 0;
+                   std::ranges::count(volume.record->runs[index].disks, home.disk) == 0;
           });
     }
   }
@@ -240,7 +241,7 @@ TEST_F(RackConstraintTest, NodeThatBootsForAForcedReclaimStaysOnUntilItEnds) {
   const DiskId home = GetHome(volume, 1);
   RunFor(1h);
   ASSERT_FALSE(IsPowered(home.node));
-  VolumeReport& report = cluster_.volumes.at(volume).report;
+  VolumeReport& report = cluster_.volumes.at(volume).report.GetMutable();
   report.phase = ManagerPhase::kServing;
   report.home_disks = {{.disk = home, .pending_bytes = kMiB, .pending_age = 10min}};
   report.needed_nodes = {home.node};
@@ -260,7 +261,7 @@ TEST_F(RackConstraintTest, HomesOfOneRackAreSeparatedAlthoughTheOtherRacksAreFul
   StartCluster(12, 2);
   CreateVolume(3 * kHomeCapacity);
   LabelRacks({"a", "b", "a", "b", "a", "b", "a", "b", "c", "c", "c", "c"});
-  ASSERT_GT(CountSingleRackRuns(), cluster_.volumes.at(mirrored).record.runs.size() / 4);
+  ASSERT_GT(CountSingleRackRuns(), cluster_.volumes.at(mirrored).record->runs.size() / 4);
   ConvergeHomes();
   EXPECT_EQ(CountSingleRackRuns(), 0);
 }

@@ -7,7 +7,7 @@ namespace spindown {
 uint64_t SumRemainingCopyBytes(const ClusterObservation& cluster) {
   uint64_t copy_bytes = 0;
   for (const auto& [id, volume] : cluster.volumes) {
-    for (const HomeDiskReport& disk : volume.report.home_disks) copy_bytes += disk.copy_bytes;
+    for (const HomeDiskReport& disk : volume.report->home_disks) copy_bytes += disk.copy_bytes;
   }
   return copy_bytes;
 }
@@ -26,8 +26,8 @@ Task<uint64_t> ReclaimEverything(SimulatedCluster& cluster) {
     uint64_t offloaded_bytes = 0;
     bool is_total_known = true;  // A recovering manager reports no off-loaded bytes.
     for (const auto& [id, volume] : leader->observation().volumes) {
-      offloaded_bytes += volume.report.offloaded_bytes;
-      is_total_known &= volume.report.phase == ManagerPhase::kServing;
+      offloaded_bytes += volume.report->offloaded_bytes;
+      is_total_known &= volume.report->phase == ManagerPhase::kServing;
     }
     const std::pair backlog(offloaded_bytes, SumRemainingCopyBytes(leader->observation()));
     if (is_total_known && backlog < lowest_backlog) {

@@ -45,10 +45,10 @@ size_t ClassifyDegradedRuns(const ClusterState& cluster, RepairOutcome& outcome)
   const auto is_usable = [&](DiskId disk) { return is_intact({.disk = disk}); };
   size_t repairable_count = 0;
   for (const auto& [id, volume] : cluster.observation().volumes) {
-    const uint32_t replica_count = volume.record.replica_count;
+    const uint32_t replica_count = volume.record->replica_count;
     for (size_t index = 0; index < volume.state.runs.size(); ++index) {
       if (CountCopies(volume.state.runs[index].homes, is_intact) >= replica_count) continue;
-      const RunPlacement& run = volume.record.runs[index];
+      const RunPlacement& run = volume.record->runs[index];
       const auto has_space = [&](const auto& entry) {
         return entry.second >= run.range.length &&
                std::ranges::count(run.disks, entry.first, &DiskId::node) == 0;
@@ -78,7 +78,7 @@ uint64_t FindMaxSeparableSize(const ClusterState& cluster, FailureDomain rack) {
     return is_outside(disk.node) && IsIntact(cluster, {.disk = disk});
   };
   for (const auto& [id, volume] : cluster.observation().volumes) {
-    for (const RunPlacement& run : volume.record.runs) {
+    for (const RunPlacement& run : volume.record->runs) {
       if (run.range.length <= inside_size &&
           std::ranges::count_if(run.disks, is_usable_outside) >= 2) {
         outside_size = std::max(outside_size, run.range.length);
@@ -104,7 +104,7 @@ size_t ClassifySingleRackRuns(const ClusterState& cluster, RepairOutcome& outcom
       if (!separable_sizes.contains(rack)) {
         separable_sizes[rack] = FindMaxSeparableSize(cluster, rack);
       }
-      const RunPlacement& run = volume.record.runs[index];
+      const RunPlacement& run = volume.record->runs[index];
       const bool is_moving = std::ranges::any_of(run.disks, [&](DiskId disk) {
         return domains.GetDomain(disk.node) != rack && IsIntact(cluster, {.disk = disk});
       });

@@ -23,7 +23,7 @@ std::vector<VolumeSpecification> BuildSpecifications(std::span<const WorkloadVol
 std::vector<Future<Result<>>> StartChanges(Leader& leader, std::span<const WorkloadVolume> volumes,
                                            const SetupStep& step) {
   std::map<std::string, VolumeId> ids;
-  for (const auto& [id, volume] : leader.observation().volumes) ids[volume.record.name] = id;
+  for (const auto& [id, volume] : leader.observation().volumes) ids[volume.record->name] = id;
   std::vector<Future<Result<>>> changes;
   changes.reserve(step.targets.size());
   for (const auto [index, size] : step.targets) {

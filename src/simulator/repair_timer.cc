@@ -37,7 +37,7 @@ std::optional<bool> RepairTimer::HasDegradedRun() const {
   };
   for (const auto& [id, volume] : leader->observation().volumes) {
     for (const RunState& run : volume.state.runs) {
-      if (CountCopies(run.homes, is_copy) < volume.record.replica_count) return true;
+      if (CountCopies(run.homes, is_copy) < volume.record->replica_count) return true;
     }
   }
   return false;

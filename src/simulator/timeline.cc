@@ -132,9 +132,9 @@ void TimelineSampler::AddReportedValues(nlohmann::ordered_json& values) {
   VolumeCounters counters;
   uint64_t offloaded_bytes = 0;
   for (const auto& [id, volume] : observation.volumes) {
-    counters.home_read_count += volume.report.counters.home_read_count;
-    counters.stalled_read_count += volume.report.counters.stalled_read_count;
-    offloaded_bytes += volume.report.offloaded_bytes;
+    counters.home_read_count += volume.report->counters.home_read_count;
+    counters.stalled_read_count += volume.report->counters.stalled_read_count;
+    offloaded_bytes += volume.report->offloaded_bytes;
   }
   values["home_read_count"] =
       SubtractSaturating(counters.home_read_count, previous_counters_.home_read_count);

@@ -148,9 +148,10 @@ void AddNodeAlerts(const Leader& leader, const NodeEntry& node, AlertList& alert
 bool WaitsOnlyForSpinUps(const ClusterState& cluster, const VolumeEntry& volume,
                          const VolumeStatus& status) {
   return status.condition == VolumeCondition::kWaking && status.redundancy > 0 &&
-         std::ranges::all_of(volume.observation.report.home_disks, [&](const HomeDiskReport& home) {
-           return home.waiting_request_count == 0 || cluster.IsDiskReachable(home.disk);
-         });
+         std::ranges::all_of(
+             volume.observation.report->home_disks, [&](const HomeDiskReport& home) {
+               return home.waiting_request_count == 0 || cluster.IsDiskReachable(home.disk);
+             });
 }
 
 void AddVolumeAlerts(const LeaderView& view, const VolumeEntry& volume, AlertList& alerts) {

@@ -113,14 +113,24 @@ RepairDemands::Shares RepairDemands::ListShares(const VolumeRecord& volume) {
       }
     }
   }
+  shares.shrink_to_fit();
   return shares;
 }
 
-void RepairDemands::AddShares(const Shares& shares) {
+void RepairDemands::AddShares(const Shares& shares, int sign) {
+  const auto add_to_entry = [sign](auto& totals, auto key, auto value) {
+    if ((totals[key] += sign * value) == 0) totals.erase(key);
+  };
   for (const Share& share : shares) {
     Node& demand = nodes[share.node];
-    (share.partner == 0 ? demand.size : demand.partner_sizes[share.partner]) += share.size;
-    demand.max_run_size = std::max(demand.max_run_size, share.max_run_size);
+    if (share.partner != 0) {
+      add_to_entry(demand.partner_sizes, share.partner, share.size);
+      continue;
+    }
+    demand.size += sign * share.size;
+    add_to_entry(demand.run_size_counts, share.max_run_size, 1U);
+    demand.max_run_size =
+        demand.run_size_counts.empty() ? 0 : demand.run_size_counts.rbegin()->first;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,7 @@ struct RepairDemands {
   struct Node {
     uint64_t size = 0;
     uint64_t max_run_size = 0;
+    std::map<uint64_t, uint32_t> run_size_counts;  // Of the largest run of each volume.
     // The part of `size` that cannot go to each node.
     absl::flat_hash_map<NodeId, uint64_t> partner_sizes;
   };
@@ -49,7 +51,8 @@ struct RepairDemands {
   using Shares = std::vector<Share>;
 
   static Shares ListShares(const VolumeRecord& volume);
-  void AddShares(const Shares& shares);
+  // `sign` is 1 or -1.
+  void AddShares(const Shares& shares, int sign = 1);
 
   std::map<NodeId, Node> nodes;
 };

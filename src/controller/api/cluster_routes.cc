@@ -105,8 +105,8 @@ ApiJson DescribeScrub(const ScrubStatus& scrub) {
 // Without the array of volumes.
 ApiJson DescribeStatus(const Leader& leader, const ApiCall& call, const VolumeSummary& summary) {
   const ClusterCapacity capacity = SumCapacity(leader.cluster());
-  const SpaceHeadroom headroom =
-      ComputeSpaceHeadroom(leader.cluster(), summary.repair_demands, leader.environment().config());
+  const SpaceHeadroom headroom = ComputeSpaceHeadroom(
+      leader.cluster(), call.summarizer.repair_demands(), leader.environment().config());
   ApiJson unrepairable_nodes = ApiJson::array();
   for (const NodeId id : headroom.unrepairable_nodes) {
     unrepairable_nodes.push_back(FormatNodeName(id));

@@ -145,7 +145,7 @@ ApiJson DescribeLabelEnergies(const ClusterState& cluster, const EnergyReport& r
     if (entry == nullptr) continue;
     ++sum.volume_count;
     sum.size += entry->record().size;
-    sum.used_size += entry->observation.report.allocated_size;
+    sum.used_size += entry->observation.report->allocated_size;
   }
   const double server_factor = ComputeServerFactor(report);
   ApiJson rows = ApiJson::array();
@@ -255,7 +255,7 @@ ApiJson DescribeCapOutcome(const Leader& leader, const CapOutcome& outcome) {
   ApiJson slept_volumes = ApiJson::array();
   const auto& volumes = leader.observation().volumes;
   for (const VolumeId id : outcome.slept_volumes) {
-    if (volumes.contains(id)) slept_volumes.push_back(volumes.at(id).record.name);
+    if (volumes.contains(id)) slept_volumes.push_back(volumes.at(id).record->name);
   }
   return {{"is_met", outcome.obstacle.empty()},
           {"obstacle", outcome.obstacle},

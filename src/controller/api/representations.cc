@@ -12,11 +12,30 @@
 namespace spindown {
 namespace {
 
+struct JsonMember {
+  template <typename Value>
+  JsonMember(const char* member_name, Value member_value)
+      : name(member_name), value(std::move(member_value)) {}
+
+  const char* name;
+  mutable ApiJson value;  // An initializer_list is constant.
+};
+
+// The names must be unique. It takes a third of the time of ApiJson's constructor, which builds an
+// array for each member, and copies the members whenever the object grows.
+ApiJson MakeObject(std::initializer_list<JsonMember> members) {
+  ApiJson::object_t object;
+  object.reserve(members.size());
+  for (const JsonMember& member : members)
+    object.emplace_back(member.name, std::move(member.value));
+  return object;
+}
+
 ApiJson DescribeMeter(const DiskMeterReading& disk) {
-  return {{"state", FormatEnum(disk.state)},
-          {"watts", disk.watts},
-          {"joules", disk.joules},
-          {"spin_up_count", disk.spin_up_count}};
+  return MakeObject({{"state", FormatEnum(disk.state)},
+                     {"watts", disk.watts},
+                     {"joules", disk.joules},
+                     {"spin_up_count", disk.spin_up_count}});
 }
 
 ApiJson DescribeCap(const CapRecord& record, const Leader& leader) {
@@ -51,33 +70,33 @@ ApiJson DescribeNode(const Leader& leader, const NodeEntry& node) {
     memory_bytes += size;
     memory_by_use[std::string(FormatEnum(MemoryUse{index++}))] = size;
   }
-  return {{"name", FormatNodeName(record.id)},
-          {"id", record.id},
-          {"pid", ToNullable(status.process_id)},
-          {"power_state", FormatEnum(status.power_state)},
-          {"reason", status.reason},
-          {"address", record.address},
-          {"bmc_url", record.bmc_url},
-          {"bmc_error", node.bmc_error},
-          {"boot_id", record.boot_id},
-          {"rack", record.rack},
-          {"data_directory", record.data_directory},
-          {"watts", leader.meter().GetNodeWatts(node)},
-          {"joules", node.metered_joules.value_or(0)},
-          {"is_metered", node.is_metered()},
-          {"live_log_bytes", status.live_log_bytes},
-          {"log_fill_fraction", status.max_log_fill_fraction},
-          {"memory_bytes", memory_bytes},
-          {"memory_limit_bytes", memory.limit_bytes},
-          {"memory_by_use", std::move(memory_by_use)},
-          {"home_count", node.SumOccupancy().home_count},
-          {"is_evacuating", record.is_evacuating},
-          {"is_removal_pending", record.is_removal_pending},
-          {"is_in_maintenance", record.is_in_maintenance},
-          {"is_slow", node.observation.is_slow},
-          {"slow_disks", node.observation.slow_disk_indexes},
-          {"is_restart_pending", IsRestartPending(record)},
-          {"disks", std::move(disks)}};
+  return MakeObject({{"name", FormatNodeName(record.id)},
+                     {"id", record.id},
+                     {"pid", ToNullable(status.process_id)},
+                     {"power_state", FormatEnum(status.power_state)},
+                     {"reason", status.reason},
+                     {"address", record.address},
+                     {"bmc_url", record.bmc_url},
+                     {"bmc_error", node.bmc_error},
+                     {"boot_id", record.boot_id},
+                     {"rack", record.rack},
+                     {"data_directory", record.data_directory},
+                     {"watts", leader.meter().GetNodeWatts(node)},
+                     {"joules", node.metered_joules.value_or(0)},
+                     {"is_metered", node.is_metered()},
+                     {"live_log_bytes", status.live_log_bytes},
+                     {"log_fill_fraction", status.max_log_fill_fraction},
+                     {"memory_bytes", memory_bytes},
+                     {"memory_limit_bytes", memory.limit_bytes},
+                     {"memory_by_use", std::move(memory_by_use)},
+                     {"home_count", node.SumOccupancy().home_count},
+                     {"is_evacuating", record.is_evacuating},
+                     {"is_removal_pending", record.is_removal_pending},
+                     {"is_in_maintenance", record.is_in_maintenance},
+                     {"is_slow", node.observation.is_slow},
+                     {"slow_disks", node.observation.slow_disk_indexes},
+                     {"is_restart_pending", IsRestartPending(record)},
+                     {"disks", std::move(disks)}});
 }
 
 ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStatus& status,
@@ -112,7 +131,7 @@ ApiJson DescribeDisk(const Leader& leader, const NodeEntry& node, const NodeStat
 ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
   const VolumeRecord& record = volume.record();
   const VolumeStatus status = GetVolumeStatus(leader.view(), volume);
-  const SnapshotReport& snapshots = volume.observation.report.snapshots;
+  const SnapshotReport& snapshots = volume.observation.report->snapshots;
   std::set<NodeId> home_nodes;
   for (const DiskId disk : status.home_disks) home_nodes.insert(disk.node);
   // The field is never null, so a volume before its first epoch names a node with a home.
@@ -133,7 +152,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
       {"manager", FormatNodeName(manager)},
       {"homes", DescribeNodeNames(home_nodes)},
       {"loggers", DescribeNodeNames(status.logger_nodes)},
-      {"offloaded_bytes", volume.observation.report.offloaded_bytes},
+      {"offloaded_bytes", volume.observation.report->offloaded_bytes},
       {"redundancy", status.redundancy},
       {"is_migrating", status.is_migrating},
       {"has_lost_records", status.has_lost_records},
@@ -145,7 +164,7 @@ ApiJson DescribeVolume(const Leader& leader, const VolumeEntry& volume) {
       {"blocked_reason", status.blocked_reason},
       {"iops_limit", record.limits.requests_per_second},
       {"bandwidth_limit_bytes", record.limits.bytes_per_second},
-      {"used_bytes", volume.observation.report.allocated_size},
+      {"used_bytes", volume.observation.report->allocated_size},
       {"is_thin", record.chunk_size != 0},
       {"reserved_bytes", SumReservedSize(record, /*base_offset=*/0)},
       {"is_out_of_space", !record.full_runs.empty()},

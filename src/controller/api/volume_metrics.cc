@@ -159,7 +159,7 @@ Task<Result<std::string>> FormatVolumeMetrics(const ApiCall& call) {
           AddGauges(families, leader.view(), volume);
         }
         if (is_complete) {
-          AddRequestCounters(families, FormatLabels(volume), volume.observation.report.counters);
+          AddRequestCounters(families, FormatLabels(volume), volume.observation.report->counters);
         }
         return true;
       });

@@ -111,7 +111,7 @@ ApiJson ExplainDisks(const LeaderView& view, const VolumeEntry& volume) {
     disks[disk]["cause"] = FormatEnum(cause);
     disks[disk]["cause_description"] = DescribeCause(cause);
   }
-  for (const HomeDiskReport& report : volume.observation.report.home_disks) {
+  for (const HomeDiskReport& report : volume.observation.report->home_disks) {
     if (disks.contains(report.disk)) disks[report.disk]["pending_bytes"] = report.pending_bytes;
   }
   std::set<VolumeId> other_ids;

@@ -75,7 +75,11 @@ TEST_F(VolumeScanTest, SummaryEvaluatesOnlyTheVolumesThatAChangeAffects) {
     EXPECT_EQ(summary.urgent_volumes, expected.urgent_volumes);
     EXPECT_EQ(summary.offloaded_bytes, expected.offloaded_bytes);
     EXPECT_EQ(summary.repair.degraded_count, expected.repair.degraded_count);
-    EXPECT_EQ(summary.repair_demands.nodes.at(2).size, expected.repair_demands.nodes.at(2).size);
+    const auto get_demand = [](const VolumeSummarizer& source) {
+      const RepairDemands::Node& demand = source.repair_demands().nodes.at(2);
+      return std::tuple(demand.size, demand.max_run_size, demand.partner_sizes);
+    };
+    EXPECT_EQ(get_demand(summarizer), get_demand(reference));
     return summarizer.evaluation_count() - previous_count;
   };
   EXPECT_EQ(compare_summary(), kVolumeCount);
@@ -90,8 +94,13 @@ TEST_F(VolumeScanTest, SummaryEvaluatesOnlyTheVolumesThatAChangeAffects) {
   report.blocked_reason = "a log pair";
   EXPECT_EQ(compare_summary(), 1);
 
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(7, {.size = 64 * kGiB})));
+  compare_summary();
+  ASSERT_TRUE(Await(GetLeader().DeleteVolume(7, /*is_forced=*/false)));
+  compare_summary();
+
   GetServer(2).CutPower();
-  EXPECT_EQ(compare_summary(), kVolumeCount);
+  EXPECT_EQ(compare_summary(), kVolumeCount - 1);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr Duration kFollowInterval = 3s;
 
 // The records of such a stream count without a VolumeChange::kObservation.
 bool HasStreamInOneRack(const ClusterState& cluster, const VolumeEntry& volume) {
-  return std::ranges::any_of(volume.observation.report.stream_copies, [&](const auto& stream) {
+  return std::ranges::any_of(volume.observation.report->stream_copies, [&](const auto& stream) {
     return !cluster.domains().SpansTwoDomains(stream.disks, &DiskId::node);
   });
 }
@@ -32,7 +32,7 @@ int VolumeSummary::AddVolume(const VolumeEntry& volume, const VolumeStatus& stat
   if (is_blocked || is_recovering) ++waiting_count;
   if (is_unhealthy) ++unhealthy_count;
   if (status.has_lost_records) ++lost_record_count;
-  offloaded_bytes += volume.observation.report.offloaded_bytes;
+  offloaded_bytes += volume.observation.report->offloaded_bytes;
   if (is_degraded) ++repair.degraded_count;
   if (status.is_migrating) ++repair.migrating_count;
   repair.remaining_bytes += status.repair_bytes;
@@ -77,9 +77,12 @@ Task<Result<VolumeSummary>> VolumeSummarizer::SummarizeVolumes() {
   if (!scanned) co_return ForwardError(scanned);
   summary.SortUrgentVolumes();
   const ClusterState& cluster = controller_.leader()->cluster();
-  if (healthy_volumes_.size() > cluster.volumes().size()) {
-    absl::erase_if(healthy_volumes_,
-                   [&](const auto& entry) { return cluster.FindVolume(entry.first) == nullptr; });
+  if (volumes_.size() != summary.volume_count || volumes_.size() != cluster.volumes().size()) {
+    volumes_.EraseIf([&](const auto& entry) {
+      if (cluster.FindVolume(entry.first) != nullptr) return false;
+      repair_demands_.AddShares(entry.second.repair_shares, -1);
+      return true;
+    });
   }
   co_return summary;
 }
@@ -89,10 +92,15 @@ Task<> VolumeSummarizer::FollowChanges(Clock& clock) {
     const Leader* const leader = controller_.leader();
     if (leader != nullptr && leader->cluster().volumes().size() >= min_cached_volume_count_) {
       std::ignore = co_await SummarizeVolumes();
-    } else {
-      healthy_volumes_.clear();
+    } else if (leader == nullptr) {
+      ClearVolumes();
     }
   }
+}
+
+void VolumeSummarizer::ClearVolumes() {
+  volumes_ = {};
+  repair_demands_ = {};
 }
 
 template <typename Value>
@@ -102,6 +110,8 @@ void VolumeSummarizer::SetInput(Input<Value>& input, Value value) {
 
 void VolumeSummarizer::UpdateInputs(const Leader& leader) {
   const ClusterState& cluster = leader.cluster();
+  if (std::exchange(term_id_, leader.store().leader().term_id) != leader.store().leader().term_id)
+    ClearVolumes();
   ++generation_;
   SetInput(cluster_input_,
            {leader.store().term(), cluster.domains().has_racks(), cluster.log_reset_time()});
@@ -131,11 +141,15 @@ bool VolumeSummarizer::IsCurrent(const VolumeEntry& volume, const HealthyVolume&
 
 void VolumeSummarizer::AddVolume(const Leader& leader, const VolumeEntry& volume,
                                  VolumeSummary& summary) {
-  if (const auto cached = healthy_volumes_.find(volume.id());
-      cached != healthy_volumes_.end() && IsCurrent(volume, cached->second)) {
-    summary.AddVolume(volume, {.condition = cached->second.condition,
+  CachedVolume& cached = volumes_[volume.id()];
+  if (std::exchange(cached.record_revision, volume.record_revision) != volume.record_revision) {
+    repair_demands_.AddShares(cached.repair_shares, -1);
+    cached.repair_shares = RepairDemands::ListShares(volume.record());
+    repair_demands_.AddShares(cached.repair_shares);
+  }
+  if (cached.healthy && IsCurrent(volume, *cached.healthy)) {
+    summary.AddVolume(volume, {.condition = cached.healthy->condition,
                                .redundancy = volume.record().replica_count});
-    summary.repair_demands.AddShares(cached->second.repair_shares);
     return;
   }
   ++evaluation_count_;
@@ -144,21 +158,20 @@ void VolumeSummarizer::AddVolume(const Leader& leader, const VolumeEntry& volume
   HealthyVolume evaluated{.change_count = volume.change_count,
                           .generation = generation_,
                           .condition = status.condition,
-                          .disks = {status.home_disks.begin(), status.home_disks.end()},
-                          .repair_shares = RepairDemands::ListShares(volume.record())};
-  summary.repair_demands.AddShares(evaluated.repair_shares);
+                          .disks = {status.home_disks.begin(), status.home_disks.end()}};
   if (summary.AddVolume(volume, status) > 0 || status.is_migrating ||
       cluster.volumes().size() < min_cached_volume_count_ || !volume.has_loaded_report() ||
       !has_timely_reports_[volume.epoch.manager] || HasStreamInOneRack(cluster, volume)) {
-    healthy_volumes_.erase(volume.id());
+    cached.healthy.reset();
     return;
   }
-  for (const StreamCopies& stream : volume.observation.report.stream_copies) {
+  for (const StreamCopies& stream : volume.observation.report->stream_copies) {
     for (const DiskId disk : stream.disks) {
       if (!absl::c_linear_search(evaluated.disks, disk)) evaluated.disks.push_back(disk);
     }
   }
-  healthy_volumes_[volume.id()] = std::move(evaluated);
+  evaluated.disks.shrink_to_fit();
+  cached.healthy = std::move(evaluated);
 }
 
 }  // namespace spindown

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
-
 #include <array>
+#include <optional>
 #include <set>
 #include <tuple>
 #include <vector>
@@ -42,7 +40,6 @@ struct VolumeSummary {
     uint64_t home_bytes = 0;
     uint64_t record_count = 0;
   } single_rack;
-  RepairDemands repair_demands;
   // The volumes that are unhealthy, recovering or being repaired, each after its negated urgency.
   // It has the kMaxListedCount most urgent ones.
   std::vector<std::pair<int, VolumeId>> urgent_volumes;
@@ -59,6 +56,8 @@ class VolumeSummarizer {
   Task<Result<VolumeSummary>> SummarizeVolumes();
   // Evaluates the changes every few seconds, so that a request finds few. Never completes.
   Task<> FollowChanges(Clock& clock);
+  // As of the end of the last summary, or later.
+  const RepairDemands& repair_demands() const { return repair_demands_; }
   // Of the volumes whose homes were evaluated.
   uint64_t evaluation_count() const { return evaluation_count_; }
 
@@ -77,12 +76,17 @@ class VolumeSummarizer {
     uint64_t change_count = 0;  // See VolumeEntry.
     uint64_t generation = 0;    // In which it was evaluated.
     VolumeCondition condition = VolumeCondition::kActive;
-    absl::InlinedVector<DiskId, 8> disks;  // Of its homes and streams.
+    std::vector<DiskId> disks;  // Of its homes and streams.
+  };
+  struct CachedVolume {
+    Revision record_revision = 0;  // Of `repair_shares`, which `repair_demands_` includes.
     RepairDemands::Shares repair_shares;
+    std::optional<HealthyVolume> healthy;
   };
 
   template <typename Value>
   void SetInput(Input<Value>& input, Value value);
+  void ClearVolumes();
   void UpdateInputs(const Leader& leader);
   bool IsCurrent(const VolumeEntry& volume, const HealthyVolume& cached) const;
   void AddVolume(const Leader& leader, const VolumeEntry& volume, VolumeSummary& summary);
@@ -95,7 +99,9 @@ class VolumeSummarizer {
   NodeTable<Input<NodeInput>> node_inputs_;
   DiskTable<Input<DiskInput>> disk_inputs_;
   NodeTable<bool> has_timely_reports_;
-  absl::flat_hash_map<VolumeId, HealthyVolume> healthy_volumes_;
+  uint64_t term_id_ = 0;  // Of both caches.
+  VolumeMap<CachedVolume> volumes_;
+  RepairDemands repair_demands_;
 };
 
 }  // namespace spindown

@@ -54,7 +54,14 @@ class LeaderStore {
 
   // Omits the keys whose revision is below `min_revision`.
   Task<Result<std::vector<KeyValue>>> ListEncoded(std::string prefix, Revision min_revision = 0) {
-    return Retry([this, prefix, min_revision] { return mirror_.List(prefix, min_revision); });
+    return Retry(
+        [this, prefix, min_revision] { return metadata_.ListModified(prefix, min_revision); });
+  }
+
+  // See MetadataMirror::TakeRecords.
+  template <typename Record>
+  Task<Result<MetadataMirror::Copy>> TakeMirrored() {
+    return mirror_.TakeRecords(Record::kKeyPrefix);
   }
 
   // Omits the records whose revision is below `min_revision`, or whose name lacks `name_prefix`.

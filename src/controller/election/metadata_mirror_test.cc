@@ -22,6 +22,7 @@ class ListCounter final : public MetadataStore {
                                                    Revision min_revision) override {
     auto entries = co_await store_.ListModified(prefix, min_revision);
     listed_count += entries.value().size();
+    max_list_size = std::max(max_list_size, entries->size());
     co_return entries;
   }
   Task<Result<Revision>> Commit(Transaction transaction) override {
@@ -29,6 +30,7 @@ class ListCounter final : public MetadataStore {
   }
 
   size_t listed_count = 0;
+  size_t max_list_size = 0;
 
  private:
   MetadataStore& store_;
@@ -42,8 +44,10 @@ class MetadataMirrorTest : public testing::Test {
   }
 
   void Commit(const Transaction& transaction) { ASSERT_TRUE(server_.Commit(transaction)); }
-  void PutVolume(VolumeId id, std::string value) {
-    Commit({.puts = {{MakeKey<VolumeRecord>(id), std::move(value)}}});
+  void PutVolume(VolumeId id, std::string name) {
+    last_id_ = std::max(last_id_, id);
+    Commit({.puts = {MakePut(id, VolumeRecord{id, std::move(name)}),
+                     MakePut("", VolumeCounterRecord{last_id_})}});
   }
 
   void FollowStore() {
@@ -59,11 +63,20 @@ class MetadataMirrorTest : public testing::Test {
       return std::tuple(entry.key, entry.value, entry.revision);
     };
     counter_.listed_count = 0;
-    EXPECT_TRUE(std::ranges::equal(world_.RunToCompletion(mirror_.List(prefix, 0)).value(),
-                                   server_.List(prefix), {}, get_fields, get_fields));
+    counter_.max_list_size = 0;
+    MetadataMirror::Copy copy =
+        world_.RunToCompletion(mirror_.TakeRecords(VolumeRecord::kKeyPrefix)).value();
+    std::vector<KeyValue> entries;
+    for (auto& [key, entry] : copy.entries) {
+      const auto stored = MetadataMirror::TakeValue<VolumeRecord>(entry);
+      entries.push_back(
+          {.key = key, .value = EncodeRecord(stored.record), .revision = stored.revision});
+    }
+    EXPECT_TRUE(std::ranges::equal(entries, server_.List(prefix), {}, get_fields, get_fields));
     return counter_.listed_count;
   }
 
+  VolumeId last_id_ = 0;
   VirtualWorld world_;
   MemoryMetadataServer server_{world_};
   VirtualProcess process_{world_, "controller:1"};
@@ -81,6 +94,30 @@ TEST_F(MetadataMirrorTest, ListReadsOnlyTheChangesSinceTheLastUpdate) {
   Commit({.puts = {MakePut("", deleted)}, .deletes = {MakeKey<VolumeRecord>(5)}});
   EXPECT_EQ(ListAndCompare(), 2);
   EXPECT_EQ(ListAndCompare(), 10);
+}
+
+TEST_F(MetadataMirrorTest, ChangesOfManyVolumesAreListedInShards) {
+  for (VolumeId id = 11; id <= 2500; ++id) PutVolume(id, "first");
+  Commit({.puts = {{kRenewalKey, ""}}});
+  FollowStore();
+  for (VolumeId id = 2; id <= 4100; ++id) PutVolume(id, "second");
+  EXPECT_EQ(ListAndCompare(), 4099);
+  EXPECT_EQ(counter_.max_list_size, 1000);
+}
+
+TEST_F(MetadataMirrorTest, VolumeWithAFarHigherIdIsListed) {
+  for (VolumeId id = 11; id <= 1500; ++id) PutVolume(id, "first");
+  Commit({.puts = {{kRenewalKey, ""}}});
+  FollowStore();
+  PutVolume(UINT32_MAX, "first");
+  EXPECT_EQ(ListAndCompare(), 1);
+}
+
+TEST_F(MetadataMirrorTest, UndecodableRecordIsAnError) {
+  FollowStore();
+  Commit({.puts = {{MakeKey<VolumeRecord>(3), "no record"}}});
+  EXPECT_TRUE(HasError(world_.RunToCompletion(mirror_.TakeRecords(VolumeRecord::kKeyPrefix)),
+                       ErrorCode::kUnsupportedVersion));
 }
 
 TEST_F(MetadataMirrorTest, KeyThatAnotherProgramHasDeletedIsNotListed) {

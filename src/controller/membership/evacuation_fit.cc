@@ -20,10 +20,10 @@ Result<> CheckNodeCount(const ClusterObservation& cluster) {
     return !node.is_removed && !node.is_evacuating && node.retired_disks.size() < node.disk_count;
   });
   for (const auto& [id, volume] : cluster.volumes) {
-    if (volume.record.replica_count <= node_count) continue;
+    if (volume.record->replica_count <= node_count) continue;
     return MakeError(ErrorCode::kNoSpace,
                      "it would leave {} nodes for the {} replicas of volume {}", node_count,
-                     volume.record.replica_count, volume.record.name);
+                     volume.record->replica_count, volume.record->name);
   }
   return {};
 }
@@ -45,7 +45,7 @@ void MoveMarkedHomes(PowerPolicy& policy, ClusterObservation& cluster) {
         continue;
       }
       VolumeObservation& volume = cluster.volumes.at(move.volume);
-      if (!ApplyMove(volume.record, move)) continue;
+      if (!ApplyMove(volume.record.GetMutable(), move)) continue;
       ++volume.change_count;
       has_moved = true;
     }
@@ -100,10 +100,10 @@ std::map<std::string, uint64_t> SumSingleCopySizes(PowerPolicy& policy, ClusterO
   };
   std::map<std::string, uint64_t> sizes;
   for (const auto& [id, volume] : cluster.volumes) {
-    for (const RunPlacement& run : volume.record.runs) {
+    for (const RunPlacement& run : volume.record->runs) {
       if (std::ranges::count_if(run.disks, is_remaining) < 2 &&
           std::ranges::any_of(run.disks, [&](DiskId disk) { return unit.Contains(disk); })) {
-        sizes[volume.record.name] += run.GetReservedSize();
+        sizes[volume.record->name] += run.GetReservedSize();
       }
     }
   }

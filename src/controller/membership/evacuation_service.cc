@@ -107,7 +107,7 @@ bool HasLostRecords(const ClusterState& cluster, const VolumeEntry& volume,
     return false;
   }
   return !cluster.IsServing(volume) ||
-         std::ranges::any_of(volume.observation.report.stream_copies, [&](const auto& copies) {
+         std::ranges::any_of(volume.observation.report->stream_copies, [&](const auto& copies) {
            return copies.is_damaged && stream.IsOnPair(copies.disks);
          });
 }
@@ -117,7 +117,7 @@ std::vector<Transaction::Comparison> CompareVolumeStates(const ClusterState& clu
                                                          StorageUnit unit) {
   std::multimap<uint32_t, Transaction::Comparison> by_copy_count;
   for (const auto& [id, volume] : cluster.volumes()) {
-    if (const auto count = CountOtherCopies(volume.observation.state, unit,
+    if (const auto count = CountOtherCopies(volume.observation.state.UnpackCopies(), unit,
                                             std::bind_front(IsWorking, std::cref(cluster)))) {
       by_copy_count.insert({*count, {MakeKey<VolumeState>(id), volume.state_revision}});
     }
@@ -422,7 +422,7 @@ Result<NodeEntry*> EvacuationService::GetNode(StorageUnit unit) const {
 UnitReferences EvacuationService::CountReferences(StorageUnit unit) const {
   UnitReferences references;
   for (const auto& [id, volume] : cluster_.volumes()) {
-    references.AddVolume(volume.record(), volume.observation.state, unit);
+    references.AddVolume(volume.record(), volume.observation.state.UnpackCopies(), unit);
   }
   return references;
 }
@@ -433,9 +433,9 @@ std::vector<VolumeLoss> EvacuationService::FindLosses(StorageUnit unit) const {
   const auto is_working = std::bind_front(IsWorking, std::cref(cluster));
   std::vector<VolumeLoss> losses;
   for (const auto& [id, volume] : cluster.volumes()) {
-    const VolumeState& state = volume.observation.state;
+    const VolumeState state = volume.observation.state.UnpackCopies();
     const auto may_be_current = [&](const HomeRecord& home) {
-      return !std::ranges::binary_search(volume.observation.report.outdated_homes, home.id);
+      return !std::ranges::binary_search(volume.observation.report->outdated_homes, home.id);
     };
     const auto may_be_complete = [&](const HomeRecord& home) {
       return !home.is_damaged && may_be_current(home);

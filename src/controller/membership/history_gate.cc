@@ -233,10 +233,10 @@ void HistoryGate::SetMissingNodes(std::vector<NodeId> nodes) {
   const std::string reason = FormatBlockedReason(missing_nodes_);
   auto& volumes = cluster_.observation().volumes;
   for (auto& [id, volume] : volumes) {
-    volume.report.blocked_reason = reason;
+    volume.report.GetMutable().blocked_reason = reason;
     cluster_.MarkVolumeChanged(id);
   }
-  if (!volumes.empty()) volumes.begin()->second.report.needed_nodes = missing_nodes_;
+  if (!volumes.empty()) volumes.begin()->second.report.GetMutable().needed_nodes = missing_nodes_;
 }
 
 // A node can take writes as soon as it runs, so only a failure delays the next update.

@@ -41,7 +41,7 @@ std::unexpected<Error> MakeCapError(const NodeEntry& node) {
 std::set<NodeId> FindAwaitedNodes(const ClusterState& cluster, VolumeFilter& waiting_volumes) {
   std::set<NodeId> nodes;
   for (const VolumeId id : waiting_volumes.ListVolumes()) {
-    const std::vector<NodeId>& needed = cluster.FindVolume(id)->observation.report.needed_nodes;
+    const std::vector<NodeId>& needed = cluster.FindVolume(id)->observation.report->needed_nodes;
     nodes.insert(needed.begin(), needed.end());
   }
   return nodes;

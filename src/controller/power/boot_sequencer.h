@@ -99,7 +99,7 @@ class BootSequencer {
   NodeProber& prober_;
   PowerMeter& meter_;
   mutable VolumeFilter waiting_volumes_{cluster_, [](const VolumeEntry& volume) {
-                                          return !volume.observation.report.needed_nodes.empty();
+                                          return !volume.observation.report->needed_nodes.empty();
                                         }};
   std::map<NodeId, ResetBackoff> backoffs_;
   std::set<NodeId> commanded_nodes_;  // A BMC command for each is in progress.

@@ -96,7 +96,8 @@ std::set<std::vector<NodeId>> ListPartnerGroups(const LeaderView& view, const No
   for (const VolumeId id : node.home_volumes) {
     const VolumeObservation& volume = cluster.volumes().at(id).observation;
     const bool is_blocked =
-        volume.report.phase == ManagerPhase::kRecovering && !volume.report.blocked_reason.empty() &&
+        volume.report->phase == ManagerPhase::kRecovering &&
+        !volume.report->blocked_reason.empty() &&
         view.environment.GetTime() - node.lifecycle.state_change_time() >= kBlockedRecoveryTimeout;
     const bool requires_check = IsVolumeAwake(view, id) && !is_blocked;
     for (const RunState& run : volume.state.runs) {

@@ -350,7 +350,7 @@ Task<> ShutdownService::SaveState() {
 bool ShutdownService::HasReclaimableData() const {
   return std::ranges::any_of(cluster_.volumes(), [&](const auto& entry) {
     return std::ranges::any_of(
-        entry.second.observation.report.home_disks, [&](const HomeDiskReport& home) {
+        entry.second.observation.report->home_disks, [&](const HomeDiskReport& home) {
           return home.pending_bytes > 0 && cluster_.IsDiskReachable(home.disk);
         });
   });
@@ -385,7 +385,7 @@ ShutdownOutcome ShutdownService::MakeOutcome(TimePoint start_time, std::string o
   ShutdownOutcome outcome{.elapsed = environment_.GetTime() - start_time,
                           .obstacle = std::move(obstacle)};
   for (const auto& [id, volume] : cluster_.volumes()) {
-    outcome.offloaded_bytes += volume.observation.report.offloaded_bytes;
+    outcome.offloaded_bytes += volume.observation.report->offloaded_bytes;
   }
   return outcome;
 }

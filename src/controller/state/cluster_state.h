@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,14 @@
 
 namespace spindown {
 
-// Adds the cumulative counters of `source` to those of `target`.
-void AddCounters(const VolumeReport& source, VolumeReport& target);
+// Of a VolumeReport.
+struct CumulativeCounters {
+  VolumeCounters counters;
+  decltype(VolumeReport::read_latency_counts) read_latency_counts{};
+};
+
+CumulativeCounters GetCounters(const VolumeReport& report);
+void AddCounters(const CumulativeCounters& source, VolumeReport& target);
 
 struct DiskOccupancy {
   uint32_t home_count = 0;    // Actual homes.
@@ -106,8 +113,8 @@ struct VolumeEntry {
   Revision record_revision = 0;
   Revision state_revision = 0;
   EpochRecord epoch;  // Epoch 0 before the first assignment.
-  // The report at the end of the previous epoch, to which the current counters are added.
-  BoxedOptional<VolumeReport> previous_report;
+  // At the end of the previous epoch. They are added to each report.
+  BoxedOptional<CumulativeCounters> previous_counters;
   // The last report with a loaded VolumeState was built after this time.
   std::optional<TimePoint> loaded_report_time;
   uint64_t change_count = 0;  // Of each VolumeChange except kActivity.
@@ -115,9 +122,10 @@ struct VolumeEntry {
   bool is_preparing_sleep = false;
 
   // False until the manager of the current epoch has loaded the volume and reported it.
-  bool has_loaded_report() const { return observation.report.record_revision != 0; }
-  VolumeId id() const { return observation.record.id; }
-  const VolumeRecord& record() const { return observation.record; }
+  bool has_loaded_report() const { return observation.report->record_revision != 0; }
+  VolumeId id() const { return observation.record->id; }
+  // The next change of the record invalidates the reference.
+  const VolumeRecord& record() const { return *observation.record; }
 };
 
 using VolumeIdSet = absl::btree_set<VolumeId>;
@@ -225,12 +233,13 @@ class ClusterState {
   void AddNode(const NodeRecord& record);
   void ApplyNodeRecord(Stored<NodeRecord> stored);
   // Loads the unknown nodes that `stored` names, and then applies it.
-  Task<Result<>> AdoptVolumeState(Stored<VolumeState> stored);
-  // Requires the result of a list that has started from `listed_state_revision_` or earlier.
-  Task<Result<>> AdoptVolumeStates(Result<std::vector<KeyValue>> entries);
-  void ApplyVolumeState(Stored<VolumeState> stored);
-  // Adds (`sign` 1) or subtracts (-1) the volume's share of DiskOccupancy and of manager counts.
-  void CountOccupancy(const VolumeEntry& volume, int sign);
+  Task<Result<>> AdoptVolumeState(Stored<ObservedState> stored);
+  // `runs` are those of `stored`.
+  void ApplyVolumeState(Stored<ObservedState> stored, std::span<const RunState> runs);
+  // Each adds (`sign` 1) or subtracts (-1) a part of the volume's share of the nodes' totals.
+  void CountManager(const VolumeEntry& volume, int sign);
+  void CountPlacement(const VolumeEntry& volume, int sign);
+  void CountHomes(VolumeId id, std::span<const RunState> runs, int sign);
   void CountStreams(const VolumeEntry& volume, int sign);
   DiskOccupancy* FindOccupancy(DiskId disk);
 

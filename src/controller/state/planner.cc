@@ -279,27 +279,39 @@ bool Planner::ShouldSpin(DiskId disk) const {
 }
 
 Task<Result<>> Planner::InstallPolicy(std::string name) {
-  auto histories = co_await store_.List<HistoryRecord>();
+  auto histories = co_await store_.TakeMirrored<HistoryRecord>();
   if (!histories) co_return ForwardError(histories);
   auto budgets = co_await store_.List<CycleBudgetRecord>();
   if (!budgets) co_return ForwardError(budgets);
+  VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
   config_.policy.name = std::move(name);
+  tasks_.Spawn(InstallPlacer(std::move(guard)));
   // Later jobs wait for this one, so the caller need not.
   worker_.StartJob(
       [policy = std::make_shared<std::unique_ptr<PowerPolicy>>(options_.make_policy(config_)),
-       stored_histories = *std::move(histories), stored_budgets = *std::move(budgets),
+       stored_histories = std::move(histories->entries), stored_budgets = *std::move(budgets),
        roles = plan_->roles](PolicyWorker::Context& context) {
         context.policy = std::move(*policy);
         context.policy->RestoreRoles(roles);
         for (const auto& stored : stored_budgets) context.policy->RestoreCycleBudget(stored.record);
-        for (const auto& stored : stored_histories) {
-          context.policy->RestoreHistory(stored.record.id, stored.record.history);
+        for (const auto& [key, stored] : stored_histories) {
+          const auto& record = std::any_cast<const HistoryRecord&>(stored.record);
+          context.policy->RestoreHistory(record.id, record.history);
         }
         return true;
       });
-  const VolumeLocks::Guard guard = co_await cluster_.locks().LockAll();
-  co_await space_.SetPlacer(options_.make_placer(config_));
   co_return {};
+}
+
+// The policy's thread fills the placer, while the event loop of a new leader takes the reports.
+Task<> Planner::InstallPlacer([[maybe_unused]] VolumeLocks::Guard guard) {
+  space_.RemovePlacer();
+  const std::shared_ptr<Placer> placer = options_.make_placer(config_);
+  co_await worker_.StartJob([placer](PolicyWorker::Context& context) {
+    FillPlacer(*placer, context.observation, PowerPlan());
+    return true;
+  });
+  space_.SetPlacer(placer);
 }
 
 // A new volume is saved sooner, so that the next leader does not treat it as new again.

@@ -46,6 +46,7 @@ class Planner {
   // Restarts the policy with `config`, except for its policy name.
   Task<Result<>> SetConfig(Config config);
   Task<> SaveHistory();
+  void CopyChangesIfIdle() { worker_.CopyChangesIfIdle(); }  // See PolicyWorker.
 
   // See PowerPolicy.
   Future<PowerPlan> PreviewCap(PowerCap cap);
@@ -79,6 +80,7 @@ class Planner {
 
  private:
   Task<Result<>> InstallPolicy(std::string name);
+  Task<> InstallPlacer(VolumeLocks::Guard guard);
   Task<> WaitForNextPlan();
   void SetVolumePlan(VolumeId id, std::optional<VolumePlan> plan);
   Task<> SaveRoles();
@@ -99,7 +101,7 @@ class Planner {
   uint64_t started_plan_count_ = 0;
   uint64_t plan_count_ = 0;
   RolesRecord stored_roles_;
-  SpaceAllocator space_{runtime_.clock, cluster_, *plan_};
+  SpaceAllocator space_{cluster_, *plan_};
   PolicyWorker worker_{runtime_.clock, runtime_.model_clock, cluster_, options_.run_job};
   WaitQueue planned_;
   WaitQueue state_changed_;

@@ -48,6 +48,33 @@ TEST_F(PlannerTest, LeaderIsReplacedDuringAPlan) {
   EXPECT_EQ(GetEpoch(volume).epoch, 1);
 }
 
+TEST_F(PlannerTest, NewLeaderAnswersWhileItsPlacerIsFilledAndPlacesAfterwards) {
+  CreateVolume();
+  job_duration = 20s;
+  ReplaceLeader();
+  ASSERT_EQ(GetLeader().planner().plan_count(), 0);
+  const auto creation = GetLeader().CreateVolume({.name = "later", .size = kGiB});
+  world.RunFor(5s);
+  EXPECT_EQ(GetLeader().cluster().volumes().size(), 1);
+  EXPECT_TRUE(world.RunUntil([&] { return GetLeader().cluster().volumes().size() == 2; }, 1min));
+}
+
+TEST_F(PlannerTest, AllocatedRangesAreExtendedToTheirRuns) {
+  const VolumeId volume = CreateVolume();
+  const VolumeEntry& entry = GetLeader().cluster().volumes().at(volume);
+  const uint64_t size = entry.record().size;
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(volume, {.size = 2 * size})));
+  ASSERT_TRUE(Await(GetLeader().UpdateVolume(volume, {.size = 3 * size})));
+  ASSERT_EQ(entry.record().runs.size(), 3);
+  VolumeState state = PeekRecord<VolumeState>(metadata, volume).record;
+  state.allocated = {{kMiB, kMiB}, {size - kMiB, kMiB}, {(3 * size) - kMiB, 2 * kMiB}};
+  GetServer(1).reports.at(volume).layout_revision = PutRecord(metadata, state);
+  world.RunFor(10s);
+  EXPECT_THAT(entry.observation.state.allocated,
+              testing::ElementsAre(ByteRange{0, size}, ByteRange{2 * size, size},
+                                   ByteRange{3 * size, kMiB}));
+}
+
 TEST_F(PlannerTest, PolicySeesTheHomesOfAVolumeThatReportsAnUnverifiedDisk) {
   const VolumeId volume = CreateVolume();
   GetServer(2).power().Reset(ResetType::kForceOff);

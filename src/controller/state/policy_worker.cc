@@ -1,16 +1,10 @@
 #include "controller/state/policy_worker.h"
 
-#include <absl/container/inlined_vector.h>
-
-#include "base/prefetch_elements.h"
 #include "controller/state/time_slicer.h"
 #include "metadata/copy_rule.h"
 
 namespace spindown {
 namespace {
-
-constexpr size_t kBatchSize = 8;
-static_assert(TimeSlicer::kSliceSize % kBatchSize == 0);
 
 // Copies every member of `source` except its maps.
 void CopyClusterFields(ClusterObservation& source, ClusterObservation& target) {
@@ -59,16 +53,16 @@ bool HasOnlyPlacedHomes(const ClusterState& cluster, const VolumeObservation& vo
                      home->watermark == Version());
            });
   };
-  return std::ranges::equal(volume.state.runs, volume.record.runs, is_placed) &&
+  return std::ranges::equal(volume.state.runs, volume.record->runs, is_placed) &&
          !ReportsUnverifiedHome(cluster, volume.report);
 }
 
-// The homes take a quarter of the leader's memory, and few volumes need a second copy of them.
-void CopyState(const ClusterState& cluster, VolumeObservation& source, VolumeState& target) {
-  std::vector<RunState> omitted_runs;
-  if (HasOnlyPlacedHomes(cluster, source)) omitted_runs.swap(source.state.runs);
-  target = VolumeState(source.state);
-  if (!omitted_runs.empty()) omitted_runs.swap(source.state.runs);
+// Few volumes need a second copy of their homes, and the passes of a plan would decode it.
+void CopyState(const ClusterState& cluster, VolumeObservation& source, ObservedState& target) {
+  PackedVector<RunState> omitted_runs;
+  if (HasOnlyPlacedHomes(cluster, source)) std::swap(omitted_runs, source.state.runs);
+  target = ObservedState(source.state);
+  if (!omitted_runs.empty()) std::swap(omitted_runs, source.state.runs);
 }
 
 }  // namespace
@@ -83,22 +77,29 @@ Task<> RunJobWithDelay(Clock& clock, Duration duration, std::function<void()> jo
   if (duration > 0s) co_await clock.SleepFor(duration);
 }
 
+void PolicyWorker::CopyChangesIfIdle() {
+  if (tasks_.empty()) CopyVolumes(TakeChanges());
+}
+
+std::vector<VolumeId> PolicyWorker::TakeChanges() {
+  const VolumeIdSet ids = std::exchange(changes_, {});
+  return {ids.begin(), ids.end()};
+}
+
 Task<> PolicyWorker::UpdateObservation() {
   // A node that is new to the copy can change during the slices too.
   for (const auto& [id, node] : cluster_.nodes()) {
     context_->observation.nodes.try_emplace(id, node.observation);
   }
-  const auto take_changes = [&] {
-    const VolumeIdSet ids = std::exchange(changes_, {});
-    return std::vector(ids.begin(), ids.end());
-  };
-  const std::vector<VolumeId> ids = take_changes();
-  for (size_t index = 0; index < ids.size(); index += kBatchSize) {
-    if (index > 0 && index % TimeSlicer::kSliceSize == 0) co_await TimeSlicer(clock_).Yield();
-    CopyVolumes(std::span(ids).subspan(index, std::min(kBatchSize, ids.size() - index)));
+  const std::vector<VolumeId> ids = TakeChanges();
+  for (std::span remaining(ids); !remaining.empty();) {
+    const size_t count = std::min(TimeSlicer::kSliceSize, remaining.size());
+    CopyVolumes(remaining.first(count));
+    remaining = remaining.subspan(count);
+    if (!remaining.empty()) co_await TimeSlicer(clock_).Yield();
   }
   // The rest does not suspend, so the copy is the state of one instant.
-  CopyVolumes(take_changes());
+  CopyVolumes(TakeChanges());
   ClusterObservation& current = cluster_.observation();
   current.time = model_clock_.GetTime();
   current.wall_time = model_clock_.GetWallTime();
@@ -117,9 +118,7 @@ void PolicyWorker::CopyNode(const NodeEntry& node) {
   target = node.observation;
 }
 
-// Each pass starts the loads that the next one needs, so that the cache misses overlap.
 void PolicyWorker::CopyVolumes(std::span<const VolumeId> ids) {
-  absl::InlinedVector<std::pair<VolumeEntry*, CopiedVolume*>, kBatchSize> volumes;
   for (const VolumeId id : ids) {
     context_->unplanned_ids.insert(context_->unplanned_ids.end(), id);
     VolumeEntry* const volume = cluster_.FindVolume(id);
@@ -130,18 +129,8 @@ void PolicyWorker::CopyVolumes(std::span<const VolumeId> ids) {
     }
     CopiedVolume& copied = copied_volumes_[id];
     if (copied.copy == nullptr) copied.copy = &context_->observation.volumes[id];
-    __builtin_prefetch(volume);
-    PrefetchObject(copied.copy->report);
-    volumes.emplace_back(volume, &copied);
+    CopyVolume(*volume, copied);
   }
-  for (const auto [volume, copied] : volumes) PrefetchObject(volume->observation.report);
-  for (const auto [volume, copied] : volumes) {
-    for (const VolumeReport* report : {&volume->observation.report, &copied->copy->report}) {
-      PrefetchElements(report->home_disks);
-      PrefetchElements(report->run_read_counts);
-    }
-  }
-  for (const auto [volume, copied] : volumes) CopyVolume(*volume, *copied);
 }
 
 void PolicyWorker::CopyVolume(VolumeEntry& volume, CopiedVolume& copied) {
@@ -160,9 +149,7 @@ void PolicyWorker::CopyVolume(VolumeEntry& volume, CopiedVolume& copied) {
     CopyState(cluster_, volume.observation, target.state);
   }
   target.manager = manager;
-  std::vector<HomeReport> homes = std::exchange(report.homes, {});
   target.report = report;
-  report.homes = std::move(homes);
   target.command = command;
   target.manager_hold_end = manager_hold_end;
 }

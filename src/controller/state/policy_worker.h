@@ -43,6 +43,8 @@ class PolicyWorker {
     tasks_.Spawn(RunJob(std::move(job), promise));
     return promise.GetFuture();
   }
+  // Copies the changed volumes unless a job is queued. That frees their previous reports.
+  void CopyChangesIfIdle();
 
  private:
   template <typename Job, typename T>
@@ -63,6 +65,7 @@ class PolicyWorker {
     uint64_t change_count = 0;
   };
 
+  std::vector<VolumeId> TakeChanges();
   Task<> UpdateObservation();
   void CopyNode(const NodeEntry& node);
   void CopyVolumes(std::span<const VolumeId> ids);

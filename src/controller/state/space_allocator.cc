@@ -1,7 +1,5 @@
 #include "controller/state/space_allocator.h"
 
-#include "controller/state/time_slicer.h"
-
 namespace spindown {
 
 SpaceAllocator::Reservation::~Reservation() {
@@ -35,22 +33,11 @@ Placer& SpaceAllocator::Reservation::GetPlacer(std::optional<VolumeId> id) {
   return *allocator_.placer_;
 }
 
-Task<> SpaceAllocator::SetPlacer(std::unique_ptr<Placer> placer) {
+void SpaceAllocator::RemovePlacer() {
   SPINDOWN_CHECK(reserved_ids_.empty());
   placer_.reset();
   changes_.clear();
   node_update_count_.reset();
-  placer->UpdateNodes(cluster_.observation(), plan_);
-  TimeSlicer slicer(clock_);
-  const auto& volumes = cluster_.observation().volumes;
-  for (auto volume = volumes.begin(); volume != volumes.end();) {
-    const VolumeId id = volume->first;
-    // A volume that has changed meanwhile can name a new node.
-    if (!changes_.contains(id)) placer->SetVolume(volume->second.record, volume->second.state);
-    if (slicer.ShouldYield()) co_await slicer.Yield();
-    volume = volumes.upper_bound(id);
-  }
-  placer_ = std::move(placer);
 }
 
 void SpaceAllocator::UpdateVolumes() {

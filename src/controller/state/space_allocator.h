@@ -42,11 +42,12 @@ class SpaceAllocator {
     std::set<VolumeId> ids_;
   };
 
-  SpaceAllocator(Clock& clock, ClusterState& cluster, const PowerPlan& plan)
-      : clock_(clock), cluster_(cluster), plan_(plan) {}
+  SpaceAllocator(ClusterState& cluster, const PowerPlan& plan) : cluster_(cluster), plan_(plan) {}
 
-  // Fills `placer` in slices, and then uses it. Precedes the first Reservation, and excludes all.
-  Task<> SetPlacer(std::unique_ptr<Placer> placer);
+  // No Reservation may exist from this call until SetPlacer.
+  void RemovePlacer();
+  // `placer` must have the volumes as of a time after RemovePlacer. Precedes the first Reservation.
+  void SetPlacer(std::shared_ptr<Placer> placer) { placer_ = std::move(placer); }
   // Follows each plan. Applies the changes of volumes now, so that the next Reservation has few
   // left.
   void UpdateVolumes();
@@ -58,11 +59,10 @@ class SpaceAllocator {
  private:
   void UpdatePlacer();
 
-  Clock& clock_;
   ClusterState& cluster_;
   const PowerPlan& plan_;
   VolumeIdSet& changes_ = cluster_.SubscribeToVolumes(VolumeChange::kHomes);
-  std::unique_ptr<Placer> placer_;
+  std::shared_ptr<Placer> placer_;
   std::set<VolumeId> reserved_ids_;
   uint64_t placement_count_ = 0;
   // Trigger::set_count of the cluster when the placer last got the nodes and the current plan.

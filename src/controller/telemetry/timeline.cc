@@ -66,8 +66,8 @@ void Timeline::UpdateBaseline() {
     for (const auto& [id, volume] : volumes) unreported_volumes_.insert(id);
   }
   for (const auto& [id, volume] : volumes) {
-    if (volume.report.epoch != 0 && unreported_volumes_.erase(id) > 0) {
-      AddCounters(volume.report, baseline_);
+    if (volume.report->epoch != 0 && unreported_volumes_.erase(id) > 0) {
+      AddCounters(GetCounters(volume.report), baseline_);
     }
   }
 }

@@ -6,7 +6,7 @@ namespace spindown {
 
 const PowerPlan& ScriptedPolicy::UpdatePlan(const ClusterObservation& cluster) {
   for (const auto& [id, volume] : cluster.volumes) {
-    script_.observed_needed_nodes[id] = volume.report.needed_nodes;
+    script_.observed_needed_nodes[id] = volume.report->needed_nodes;
     script_.observed_run_counts[id] = volume.state.runs.size();
   }
   return plan_ = MakePlan(cluster, cluster.cap);
@@ -26,7 +26,7 @@ std::vector<HomeMove> ScriptedPolicy::PlanMoves(const ClusterObservation& cluste
                                                 const std::vector<DiskId>& lost_disks) {
   std::vector<HomeMove> moves;
   for (const auto& [id, volume] : cluster.volumes) {
-    for (const DiskId disk : volume.record.runs[0].disks) {
+    for (const DiskId disk : volume.record->runs[0].disks) {
       if (std::ranges::count(lost_disks, disk) != 0 ||
           cluster.nodes.at(disk.node).record.is_evacuating) {
         moves.push_back({.volume = id, .source = disk, .target = DiskId{3, 0}});

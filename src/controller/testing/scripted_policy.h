@@ -28,7 +28,7 @@ struct PolicyScript {
 class ScriptedPlacer final : public Placer {
  public:
   void UpdateNodes(const ClusterObservation& /*cluster*/, const PowerPlan& /*plan*/) override {}
-  void SetVolume(const VolumeRecord& /*record*/, const VolumeState& /*state*/) override {}
+  void SetVolume(const VolumeRecord& /*record*/, const ObservedState& /*state*/) override {}
   void EraseVolume(VolumeId /*id*/) override {}
   Result<std::vector<RunPlacement>> PlaceRuns(const VolumeRecord& volume) override;
   uint64_t GetUsedSize(DiskId /*disk*/) const override { return 0; }

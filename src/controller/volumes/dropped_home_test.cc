@@ -20,12 +20,12 @@ class DroppedHomeTest : public ControllerFixture {
     ASSERT_TRUE(WaitForNodeState(kTarget.node, NodePowerState::kFailed, 5s));
     const VolumeEntry& entry = GetLeader().cluster().volumes().at(id);
     observation_ = entry.observation;
-    observation_.record.runs[0].disks[1] = kTarget;
+    observation_.record.GetMutable().runs[0].disks[1] = kTarget;
     volume_.epoch = entry.epoch;
-    volume_.state_revision = observation_.report.layout_revision;
+    volume_.state_revision = observation_.report->layout_revision;
     volume_.loaded_report_time = GetLeader().view().environment.GetTime() + 1ms;
     for (const HomeRecord& home : observation_.state.runs[0].homes) {
-      observation_.report.homes.push_back(
+      observation_.report.GetMutable().homes.push_back(
           {.id = home.id, .disk = home.disk, .verified_boot_id = 1, .is_intact = true});
     }
   }
@@ -44,7 +44,7 @@ TEST_F(DroppedHomeTest, SourceCountsOnlyWithAReportAfterTheFailureOfItsTarget) {
 }
 
 TEST_F(DroppedHomeTest, HomeThatANewerReportOmitsIsNoCopy) {
-  VolumeReport& report = observation_.report;
+  VolumeReport& report = observation_.report.GetMutable();
   report.homes[1] = {.id = 3, .disk = kTarget, .verified_boot_id = 1, .is_intact = true};
   EXPECT_EQ(GetRedundancy(), 2);
   ++report.layout_revision;
@@ -52,7 +52,7 @@ TEST_F(DroppedHomeTest, HomeThatANewerReportOmitsIsNoCopy) {
 }
 
 TEST_F(DroppedHomeTest, HomeOnADiskThatANewerReportRebuildsIsNoCopy) {
-  VolumeReport& report = observation_.report;
+  VolumeReport& report = observation_.report.GetMutable();
   report.homes[1].is_intact = false;
   EXPECT_EQ(GetRedundancy(), 2);
   ++report.layout_revision;
@@ -60,7 +60,7 @@ TEST_F(DroppedHomeTest, HomeOnADiskThatANewerReportRebuildsIsNoCopy) {
 }
 
 TEST_F(DroppedHomeTest, CopiesOfOtherRunsToItsDisksLeaveAHomeCounted) {
-  VolumeReport& report = observation_.report;
+  VolumeReport& report = observation_.report.GetMutable();
   const std::vector<HomeRecord>& homes = observation_.state.runs[0].homes;
   report.home_disks = {{.disk = homes[0].disk, .copy_bytes = kMiB},
                        {.disk = homes[1].disk, .copy_bytes = kMiB}};
@@ -70,7 +70,7 @@ TEST_F(DroppedHomeTest, CopiesOfOtherRunsToItsDisksLeaveAHomeCounted) {
 }
 
 TEST_F(DroppedHomeTest, HomeThatOnlyTheNewerReportListsIsACopy) {
-  VolumeReport& report = observation_.report;
+  VolumeReport& report = observation_.report.GetMutable();
   report.homes[1].is_leaving = true;
   report.homes.push_back({.id = 3, .disk = {8, 0}, .verified_boot_id = 1, .is_intact = true});
   ++report.layout_revision;

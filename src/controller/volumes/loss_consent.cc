@@ -15,12 +15,12 @@ namespace {
 std::vector<DiskId> ListDisksOfLostCopies(const VolumeObservation& volume) {
   std::vector<DiskId> disks;
   for (const StreamRecord& stream : volume.state.streams) {
-    if (!std::ranges::binary_search(volume.report.lost_streams, stream.id)) continue;
+    if (!std::ranges::binary_search(volume.report->lost_streams, stream.id)) continue;
     for (const StreamMember& member : stream.members) disks.push_back(member.disk);
   }
   for (const RunState& run : volume.state.runs) {
     for (const HomeRecord& home : run.homes) {
-      if (std::ranges::binary_search(volume.report.outdated_homes, home.id)) {
+      if (std::ranges::binary_search(volume.report->outdated_homes, home.id)) {
         disks.push_back(home.disk);
       }
     }
@@ -32,11 +32,11 @@ std::vector<DiskId> ListDisksOfLostCopies(const VolumeObservation& volume) {
 bool AwaitsSnapshotConsent(const VolumeEntry& volume) {
   return !volume.record().abandoned_streams.empty() &&
          !std::ranges::includes(volume.record().abandoned_snapshots,
-                                volume.observation.report.snapshots.unproven_snapshots);
+                                volume.observation.report->snapshots.unproven_snapshots);
 }
 
 std::unexpected<Error> MakeSnapshotError(const VolumeEntry& volume) {
-  const std::vector<Version>& versions = volume.observation.report.snapshots.unproven_snapshots;
+  const std::vector<Version>& versions = volume.observation.report->snapshots.unproven_snapshots;
   std::vector<std::string> names;
   for (const Snapshot& snapshot : volume.record().snapshots) {
     if (std::ranges::binary_search(versions, snapshot.version)) {

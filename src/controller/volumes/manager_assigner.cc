@@ -36,7 +36,7 @@ EpochPageRecord BuildEpochPage(ClusterState& cluster, uint32_t page_id) {
 
 // A new leader has no report, and neither does a manager that has not loaded the volume yet.
 std::vector<StreamProgress> GetOpenStreams(const VolumeEntry& volume) {
-  const std::vector<StreamProgress>& reported = volume.observation.report.open_streams;
+  const std::vector<StreamProgress>& reported = volume.observation.report->open_streams;
   return reported.empty() ? volume.epoch.open_streams : reported;
 }
 
@@ -63,7 +63,7 @@ std::string_view ManagerAssigner::FindFailoverCause(const VolumeEntry& volume) c
   if (node == nullptr) return "the volume is new";
   if (!node->is_running()) return "the previous node is not running";
   if (node->record().boot_id != volume.epoch.manager_boot_id) return "the previous node restarted";
-  if (volume.observation.report.phase != ManagerPhase::kStopped) return {};
+  if (volume.observation.report->phase != ManagerPhase::kStopped) return {};
   if (const auto found = recent_assignments_.find(volume.id());
       found != recent_assignments_.end()) {
     const Duration backoff = kRetryDelay * ((1U << found->second.stop_count) - 1);
@@ -137,7 +137,7 @@ size_t ManagerAssigner::CountRecoveries() {
   std::erase_if(recoveries_, [&](const auto& entry) {
     const VolumeEntry* const volume = cluster_.FindVolume(entry.second);
     return environment_.GetTime() - entry.first >= kRecoverySlotTimeout || volume == nullptr ||
-           volume->observation.report.phase != ManagerPhase::kRecovering;
+           volume->observation.report->phase != ManagerPhase::kRecovering;
   });
   return recoveries_.size();
 }
@@ -195,7 +195,7 @@ std::vector<ManagerAssigner::Assignment> ManagerAssigner::SelectAssignments() {
 
 bool ManagerAssigner::IsManagerHealthy(const VolumeEntry& volume) const {
   return cluster_.HasRunningManager(volume) &&
-         volume.observation.report.phase != ManagerPhase::kStopped;
+         volume.observation.report->phase != ManagerPhase::kStopped;
 }
 
 // True if the plan still names the failed node of the manager, kPlanTimeout after that failure.
@@ -338,7 +338,7 @@ void ManagerAssigner::RecordAssignment(const Assignment& assignment) {
     volume.observation.manager_hold_end =
         environment_.model_clock().GetTime() + kUnplannedManagerHoldTime;
   }
-  if (volume.observation.report.phase == ManagerPhase::kStopped) {
+  if (volume.observation.report->phase == ManagerPhase::kStopped) {
     environment_.probes().RecordHit("controller.stopped_manager_replaced");
     history.stop_count = std::min(history.stop_count + 1, kMaxStopCount);
   }

@@ -152,7 +152,7 @@ TEST_F(ManagerAssignerTest, StoppedManagerIsReplacedAndCountersStayCumulative) {
   ASSERT_EQ(GetEpoch(volume).epoch, 2);
   GetServer(1).reports[volume].counters.read_count = 5;
   world.RunFor(2s);
-  EXPECT_EQ(GetLeader().observation().volumes.at(volume).report.counters.read_count, 12);
+  EXPECT_EQ(GetLeader().observation().volumes.at(volume).report->counters.read_count, 12);
 }
 
 TEST_F(ManagerAssignerTest, ManagerThatKeepsStoppingIsReplacedWithBackoff) {

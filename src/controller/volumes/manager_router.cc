@@ -38,7 +38,7 @@ bool NeedsEveryHome(const ClusterState& cluster, const LinkTable& links,
   const auto has_damaged_home = [](const RunState& run) {
     return std::ranges::any_of(run.homes, &HomeRecord::is_damaged);
   };
-  if (volume.observation.report.are_writes_delayed ||
+  if (volume.observation.report->are_writes_delayed ||
       std::ranges::any_of(volume.observation.state.runs, has_damaged_home)) {
     return true;
   }
@@ -145,7 +145,7 @@ size_t ManagerRouter::CountUnreachableDependencies(const VolumeEntry& volume, No
                      cluster_.nodes().at(member.disk.node).record().boot_id == member.boot_id);
            });
   };
-  const VolumeState& state = volume.observation.state;
+  const ObservedState& state = volume.observation.state;
   if (std::ranges::any_of(state.runs, is_run_unreachable)) count += weight;
   if (std::ranges::any_of(state.streams, is_stream_unreachable)) count += weight;
   return count;

@@ -9,7 +9,7 @@ constexpr DiskId kTarget{3, 0};  // Of every move of the ScriptedPolicy.
 class FillingPlacer final : public Placer {
  public:
   void UpdateNodes(const ClusterObservation& /*cluster*/, const PowerPlan& /*plan*/) override {}
-  void SetVolume(const VolumeRecord& /*record*/, const VolumeState& /*state*/) override {}
+  void SetVolume(const VolumeRecord& /*record*/, const ObservedState& /*state*/) override {}
   void EraseVolume(VolumeId id) override { placed_ids_.erase(id); }
   Result<std::vector<RunPlacement>> PlaceRuns(const VolumeRecord& volume) override {
     placed_ids_.insert(volume.id);
@@ -29,7 +29,7 @@ TEST_F(RepairSchedulerTest, MoveDoesNotTakeTheSpaceOfAnEarlierUncommittedPlaceme
   const VolumeId volume = CreateVolume();
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
   SpaceAllocator& space = const_cast<Planner&>(GetLeader().planner()).space();
-  Await(space.SetPlacer(std::make_unique<FillingPlacer>()));
+  space.SetPlacer(std::make_unique<FillingPlacer>());
   const auto has_moved = [&] {
     const VolumeRecord& record = GetLeader().cluster().volumes().at(volume).record();
     return std::ranges::count(record.runs[0].disks, kTarget) > 0;

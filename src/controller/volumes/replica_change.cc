@@ -76,7 +76,7 @@ Result<> ChangeReplicaCount(const ClusterState& cluster, const VolumeEntry& volu
     SPINDOWN_RETURN_IF_ERROR(CheckSpaceForReplica(cluster, record));
   }
   record.replica_count = replica_count;
-  const std::vector<RunState>& states = volume.observation.state.runs;
+  const std::vector<RunState> states = volume.observation.state.runs.Unpack();
   for (size_t index = 0; index < record.runs.size(); ++index) {
     if (record.runs[index].disks.size() <= replica_count) continue;
     RemoveDisk(cluster, index < states.size() ? states[index].homes : std::span<const HomeRecord>(),

@@ -68,7 +68,7 @@ uint64_t ReservationService::ComputeSpareSize() const {
 std::vector<DiskId> ReservationService::ListAffectedDisks(const VolumeEntry& volume,
                                                           uint32_t run_index) const {
   std::vector<DiskId> disks = volume.record().runs[run_index].disks;
-  if (const std::vector<RunState>& runs = volume.observation.state.runs; run_index < runs.size()) {
+  if (const PackedVector<RunState>& runs = volume.observation.state.runs; run_index < runs.size()) {
     for (const HomeRecord& home : runs[run_index].homes) {
       if (home.HasData() && std::ranges::count(disks, home.disk) == 0) disks.push_back(home.disk);
     }
@@ -82,7 +82,7 @@ std::vector<DiskId> ReservationService::ListAffectedDisks(const VolumeEntry& vol
 ReservationService::Answer ReservationService::BuildAnswer(
     const VolumeEntry& volume, absl::FunctionRef<uint64_t(DiskId)> get_used_size) const {
   const VolumeRecord& record = volume.record();
-  std::vector<SpaceRequest> requests = volume.observation.report.space_requests;
+  std::vector<SpaceRequest> requests = volume.observation.report->space_requests;
   std::erase_if(requests, [&](const SpaceRequest& request) {
     return request.run_index >= record.runs.size();
   });

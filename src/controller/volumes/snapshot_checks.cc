@@ -8,8 +8,8 @@
 namespace spindown {
 
 bool IsSnapshotLost(const VolumeEntry& volume, const Snapshot& snapshot) {
-  const SnapshotReport& report = volume.observation.report.snapshots;
-  const VolumeState& state = volume.observation.state;
+  const SnapshotReport& report = volume.observation.report->snapshots;
+  const ObservedState& state = volume.observation.state;
   return snapshot.version < std::max(report.loss_version, state.snapshot_loss_version) ||
          std::ranges::binary_search(report.lost_snapshots, snapshot.version) ||
          std::ranges::binary_search(state.lost_snapshots, snapshot.version);

@@ -53,15 +53,16 @@ TEST(SnapshotScheduleTest, OnlyAClockErrorAboveTheIntervalMakesASnapshotDue) {
 
 TEST(SnapshotScheduleTest, LostAndForeignSnapshotsDoNotCountTowardsTheRetention) {
   VolumeObservation observation;
-  observation.record.snapshots = {{.name = "daily-manual", .version = {1}},
-                                  {.name = "a", .version = {2}, .schedule_name = "daily"},
-                                  {.name = "b", .version = {3}, .schedule_name = "daily"},
-                                  {.name = "c", .version = {4}, .schedule_name = "hourly"},
-                                  {.name = "d", .version = {5}, .schedule_name = "daily"},
-                                  {.name = "e", .version = {6}, .schedule_name = "daily"}};
+  observation.record.GetMutable().snapshots = {
+      {.name = "daily-manual", .version = {1}},
+      {.name = "a", .version = {2}, .schedule_name = "daily"},
+      {.name = "b", .version = {3}, .schedule_name = "daily"},
+      {.name = "c", .version = {4}, .schedule_name = "hourly"},
+      {.name = "d", .version = {5}, .schedule_name = "daily"},
+      {.name = "e", .version = {6}, .schedule_name = "daily"}};
   observation.state.lost_snapshots = {{5}};
   EXPECT_EQ(ListExpiredSnapshots(MakeDailySchedule(), {.observation = observation}),
-            std::vector{observation.record.snapshots[1]});
+            std::vector{observation.record->snapshots[1]});
 }
 
 TEST(SnapshotScheduleTest, ExclusionOverridesSelection) {

@@ -31,15 +31,15 @@ uint64_t DrawId(Random& random) { return 1 + random.DrawBelow(UINT64_MAX); }
 
 bool IsRevertComplete(const VolumeEntry& volume) {
   const std::optional<RevertIntent>& intent = volume.record().revert_intent;
-  return intent && intent->id == volume.observation.report.snapshots.completed_revert_id;
+  return intent && intent->id == volume.observation.report->snapshots.completed_revert_id;
 }
 
 bool IsCloneComplete(const VolumeEntry& volume) {
-  return volume.record().clone_origin && volume.observation.report.snapshots.uncopied_size == 0;
+  return volume.record().clone_origin && volume.observation.report->snapshots.uncopied_size == 0;
 }
 
 bool HasAbandonedCut(const VolumeEntry& volume) {
-  return volume.observation.report.snapshots.cut_revision == volume.record_revision;
+  return volume.observation.report->snapshots.cut_revision == volume.record_revision;
 }
 
 bool HasEndedStep(const VolumeEntry& volume) {
@@ -47,9 +47,9 @@ bool HasEndedStep(const VolumeEntry& volume) {
 }
 
 bool NeedsLargerStore(const VolumeEntry& volume) {
-  const uint64_t size = volume.observation.report.snapshots.requested_store_size;
+  const uint64_t size = volume.observation.report->snapshots.requested_store_size;
   return size > 0 && size > volume.record().GetPlacedSize(kSnapshotStoreOffset) &&
-         volume.observation.report.record_revision == volume.record_revision;
+         volume.observation.report->record_revision == volume.record_revision;
 }
 
 std::unexpected<Error> MakeOversizedCutError(const Error& cause) {
@@ -323,7 +323,7 @@ Task<> SnapshotService::UpdateRecord(VolumeId id) {
   }
   if (NeedsLargerStore(*volume)) {
     const Result<> enlarged = EnlargeStore(
-        record, volume->observation.report.snapshots.requested_store_size, reservation);
+        record, volume->observation.report->snapshots.requested_store_size, reservation);
     has_changed |= enlarged.has_value();
     if (!enlarged &&
         growth_retry_times_.insert_or_assign(id, environment_.GetTime() + kGrowthRetryDelay)

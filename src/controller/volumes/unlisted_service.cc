@@ -259,7 +259,7 @@ Task<> UnlistedService::SelectIntactHomes(VolumeId id) {
     }
   }
   for (; volume != nullptr; volume = cluster_.FindVolume(id)) {
-    VolumeReport& report = volume->observation.report;
+    VolumeReport& report = volume->observation.report.GetMutable();
     report.needed_nodes = verifier.ListNeededNodes();
     report.blocked_reason = "the verification of its unlisted homes";
     cluster_.MarkVolumeChanged(id);
@@ -312,13 +312,15 @@ Task<bool> UnlistedService::TryRelabelHomes(VolumeId id) {
       continue;
     }
     awaited_nodes.insert(node.id());
-    volume->observation.report.blocked_reason = "an adopted home on " + FormatNodeName(node.id());
+    volume->observation.report.GetMutable().blocked_reason =
+        "an adopted home on " + FormatNodeName(node.id());
     if (!node.is_running()) continue;
     const RelabelHomeRequest request{
         home.disk, home.key, {id, volume->record().nonce, home.new_id}, kAdoptedWatermark};
     calls.push_back(CallPeer(environment_.network(), node.peer, request, kCallTimeout));
   }
-  volume->observation.report.needed_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
+  volume->observation.report.GetMutable().needed_nodes.assign(awaited_nodes.begin(),
+                                                              awaited_nodes.end());
   cluster_.MarkVolumeChanged(id);
   for (const PendingCall<EmptyResponse>& call : calls) std::ignore = co_await call;
   const bool is_complete = awaited_nodes.empty();

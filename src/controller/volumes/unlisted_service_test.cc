@@ -86,7 +86,8 @@ TEST_F(UnlistedServiceTest, PolicyObservesTheEndOfTheRelabellingBeforeItsCommit)
 
   GetServer(3).unlisted_revision = PutRecord(metadata, UnlistedDataRecord{.id = 3});
   const VolumeEntry& volume = GetLeader().cluster().volumes().at(1);
-  ASSERT_TRUE(world.RunUntil([&] { return volume.observation.report.needed_nodes.empty(); }, 2min));
+  ASSERT_TRUE(
+      world.RunUntil([&] { return volume.observation.report->needed_nodes.empty(); }, 2min));
   metadata.SetFaults({.is_unavailable = true});
   GetLeader().SetReclaimAll(true);  // Requests a plan.
   world.RunFor(500ms);

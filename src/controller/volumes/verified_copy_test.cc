@@ -303,7 +303,7 @@ TEST_F(VerifiedCopyTest, ReportOfANewerLayoutVerifiesNoCachedHome) {
   const LeaderView& view = GetLeader().view();
   const VolumeEntry& volume = view.cluster.volumes().at(volume_);
   ASSERT_TRUE(world.RunUntil(
-      [&] { return volume.observation.report.layout_revision > volume.state_revision; }, 2s));
+      [&] { return volume.observation.report->layout_revision > volume.state_revision; }, 2s));
   EXPECT_EQ(GetVolumeStatus(view, volume).redundancy, 1);
   EXPECT_FALSE(IsVerifiedCopy(view.cluster, volume, state.runs[0].homes[1]));
   EXPECT_EQ(GetRedundancy(), 2);

@@ -13,10 +13,11 @@ namespace spindown {
 namespace {
 
 // The plan decides whether a volume sleeps, because its disks can spin for other volumes.
-VolumeCondition GetCondition(const LeaderView& view, const VolumeEntry& volume) {
+VolumeCondition GetCondition(const LeaderView& view, const VolumeEntry& volume,
+                             std::span<const RunState> runs) {
   const VolumePlan* const plan = view.planner.FindVolumePlan(volume.id());
   if (plan == nullptr || !view.cluster.IsServing(volume)) return VolumeCondition::kRecovering;
-  if (std::ranges::any_of(volume.observation.report.home_disks,
+  if (std::ranges::any_of(volume.observation.report->home_disks,
                           &HomeDiskReport::waiting_request_count)) {
     return VolumeCondition::kWaking;
   }
@@ -30,7 +31,7 @@ VolumeCondition GetCondition(const LeaderView& view, const VolumeEntry& volume) 
            view.cluster.GetDiskState(home.disk) == DiskState::kSpinningUp;
   };
   VolumeCondition condition = VolumeCondition::kActive;
-  for (const RunState& run : volume.observation.state.runs) {
+  for (const RunState& run : runs) {
     if (std::ranges::all_of(run.homes, is_spinning)) continue;
     if (std::ranges::none_of(run.homes, is_spinning) &&
         std::ranges::any_of(run.homes, is_starting)) {
@@ -41,7 +42,7 @@ VolumeCondition GetCondition(const LeaderView& view, const VolumeEntry& volume) 
   return condition;
 }
 
-std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const VolumeState& state) {
+std::set<NodeId> FindLoggerNodes(const ClusterState& cluster, const ObservedState& state) {
   std::set<NodeId> members;
   std::set<NodeId> holders;
   for (const StreamRecord& stream : state.streams) {
@@ -138,7 +139,7 @@ uint32_t CountIntactMembers(const ClusterState& cluster, const StreamCopies& str
 // Returns the fewest intact members of any stream.
 uint32_t CountLogCopies(const ClusterState& cluster, const VolumeEntry& volume) {
   uint32_t count = 2;
-  for (const StreamCopies& stream : volume.observation.report.stream_copies) {
+  for (const StreamCopies& stream : volume.observation.report->stream_copies) {
     count = std::min(count, CountIntactMembers(cluster, stream));
   }
   if (volume.has_loaded_report()) return count;
@@ -212,11 +213,12 @@ bool MayBeDropped(const ClusterState& cluster, const VolumeEntry& volume, size_t
 }
 
 // Returns the fewest copies of any run, from the report or the cached state, whichever is newer.
-uint32_t CountHomeCopies(const ClusterState& cluster, const VolumeEntry& volume) {
+uint32_t CountHomeCopies(const ClusterState& cluster, const VolumeEntry& volume,
+                         std::span<const RunState> runs) {
   uint32_t count = UINT32_MAX;
   if (!IsStateOutdated(volume)) {
     // The cached VolumeRecord can be older than the state, and lack its last runs.
-    for (size_t index = 0; const RunState& run : volume.observation.state.runs) {
+    for (size_t index = 0; const RunState& run : runs) {
       count = std::min(count, CountCopies(run.homes, [&](const HomeRecord& home) {
                          return IsVerifiedCopy(cluster, volume, home) &&
                                 !MayBeDropped(cluster, volume, index, home.disk);
@@ -226,7 +228,7 @@ uint32_t CountHomeCopies(const ClusterState& cluster, const VolumeEntry& volume)
     return count;
   }
   std::map<uint32_t, std::vector<HomeReport>> homes_by_run;
-  for (const HomeReport& home : volume.observation.report.homes) {
+  for (const HomeReport& home : volume.observation.report->homes) {
     homes_by_run[home.run_index].push_back(home);
   }
   for (const auto& [run_index, homes] : homes_by_run) {
@@ -256,7 +258,7 @@ bool IsInSingleRack(const ClusterState& cluster, std::span<const DiskId> copies)
 uint64_t CountSingleRackRecords(const ClusterState& cluster, const VolumeEntry& volume) {
   uint64_t record_count = 0;
   if (cluster.IsServing(volume)) {
-    for (const StreamCopies& stream : volume.observation.report.stream_copies) {
+    for (const StreamCopies& stream : volume.observation.report->stream_copies) {
       if (stream.is_damaged || IsInSingleRack(cluster, stream.disks)) {
         record_count += stream.record_count;
       }
@@ -272,9 +274,9 @@ uint64_t CountSingleRackRecords(const ClusterState& cluster, const VolumeEntry& 
   return record_count;
 }
 
-void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume, VolumeStatus& status) {
+void AddRackStatus(const ClusterState& cluster, const VolumeEntry& volume,
+                   std::span<const RunState> runs, VolumeStatus& status) {
   const VolumeRecord& record = volume.record();
-  const std::vector<RunState>& runs = volume.observation.state.runs;
   for (size_t index = 0; index < std::min(record.runs.size(), runs.size()); ++index) {
     const RunPlacement& desired = record.runs[index];
     absl::InlinedVector<DiskId, 4> copies;
@@ -326,7 +328,7 @@ bool IsVerifiedCopy(const ClusterState& cluster, const VolumeEntry& volume,
                     const StreamRecord& stream, const StreamMember& member) {
   // A report identifies a stream only by its pair, so the worst stream of that pair decides.
   std::optional<BootId> boot_id;
-  for (const StreamCopies& copies : volume.observation.report.stream_copies) {
+  for (const StreamCopies& copies : volume.observation.report->stream_copies) {
     if (!stream.IsOnPair(copies.disks)) continue;
     if (copies.is_damaged) return false;
     const BootId reported_id = copies.verified_boot_ids[copies.disks[0] == member.disk ? 0 : 1];
@@ -351,20 +353,21 @@ bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
 
 VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) {
   const VolumeRecord& record = volume.record();
-  const VolumeState& state = volume.observation.state;
+  const ObservedState& state = volume.observation.state;
   const VolumeReport& report = volume.observation.report;
-  VolumeStatus status{.condition = GetCondition(view, volume),
+  const std::vector<RunState> runs = state.runs.Unpack();
+  VolumeStatus status{.condition = GetCondition(view, volume, runs),
                       .redundancy = std::min({record.replica_count, report.intact_home_count,
-                                              CountHomeCopies(view.cluster, volume)}),
+                                              CountHomeCopies(view.cluster, volume, runs)}),
                       .blocked_reason = GetBlockedReason(view, volume)};
   for (size_t index = 0; index < record.runs.size(); ++index) {
     const RunPlacement& desired = record.runs[index];
     status.home_disks.insert(desired.disks.begin(), desired.disks.end());
-    if (index < state.runs.size() && !HasConverged(state.runs[index], desired)) {
+    if (index < runs.size() && !HasConverged(runs[index], desired)) {
       status.is_migrating = true;
     }
   }
-  for (const RunState& run : state.runs) {
+  for (const RunState& run : runs) {
     for (const HomeRecord& home : run.homes) status.home_disks.insert(home.disk);
   }
   // Two members are all the copies of a logged write, also with three replicas.
@@ -379,7 +382,7 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
   }
   status.has_lost_records = !report.lost_streams.empty();
   if (status.has_lost_records) status.redundancy = 0;
-  AddRackStatus(view.cluster, volume, status);
+  AddRackStatus(view.cluster, volume, runs, status);
   status.logger_nodes = FindLoggerNodes(view.cluster, state);
   for (const HomeDiskReport& disk : report.home_disks) status.repair_bytes += disk.copy_bytes;
   return status;

@@ -63,7 +63,7 @@ TEST_F(VolumeStatusTest, UnverifiedHomeDoesNotCountAsASecondRack) {
   GetServer(disk.node).power().PowerOnImmediately();
 
   const auto get_single_rack_bytes = [&](BootId verified_boot_id) {
-    const HomeId id = entry.observation.state.runs.at(0).homes.at(disk == disks.at(0) ? 0 : 1).id;
+    const HomeId id = entry.observation.state.runs[0].homes.at(disk == disks.at(0) ? 0 : 1).id;
     GetServer(manager).reports[volume].homes = {
         {.id = id, .disk = disk, .verified_boot_id = verified_boot_id, .is_intact = true}};
     world.RunFor(2s);

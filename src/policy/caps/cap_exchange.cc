@@ -86,13 +86,13 @@ std::vector<std::vector<NodeId>> ListNeededCopies(const ClusterModel& model) {
   };
   for (const auto& [id, volume] : model.volumes) {
     if (volume.has_regular_homes) continue;
-    const uint32_t replica_count = volume.observation->record.replica_count;
+    const uint32_t replica_count = volume.observation->record->replica_count;
     for (const HomeGroup& group : volume.layout.groups) {
       if (group.copy_targets.empty()) continue;
       const std::optional<DiskId> source = model.FindServingDisk(group);
       const bool is_optional =
           std::ranges::count_if(group.readable_disks, is_lasting) >= replica_count &&
-          volume.observation->report.intact_home_count >= replica_count;
+          volume.observation->report->intact_home_count >= replica_count;
       if (!source || is_optional) continue;
       std::vector<NodeId>& nodes = copies.emplace_back(1, source->node);
       for (const DiskId target : group.copy_targets) {

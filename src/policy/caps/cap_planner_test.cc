@@ -72,11 +72,12 @@ TEST_F(CapSelectionTest, CapKeepsThePartnerOfADamagedHome) {
   CreateVolume(kGiB);
   RunFor(1min);
   VolumeObservation& volume = cluster_.volumes.begin()->second;
-  std::vector<HomeRecord>& homes = volume.state.runs.emplace_back().homes;
-  for (const DiskId disk : volume.record.runs.at(0).disks) homes.push_back({.disk = disk});
+  std::vector<HomeRecord> homes;
+  for (const DiskId disk : volume.record->runs.at(0).disks) homes.push_back({.disk = disk});
   for (const size_t damaged_index : {0, 1}) {
     homes[damaged_index].is_damaged = true;
     homes[1 - damaged_index].is_damaged = false;
+    volume.state.runs = std::vector{RunState{homes}};
     ++volume.change_count;
     // Only the servers of the homes can be powered off.
     for (auto& [id, node] : cluster_.nodes) {
@@ -94,7 +95,8 @@ TEST_F(CapSelectionTest, DrainOfANewNodeInACatchUpIsNotCancelled) {
   RunFor(kStep);
   for (auto& [id, volume] : cluster_.volumes) {
     for (const DiskId disk : ListDisks(id, 1)) {
-      volume.report.home_disks.push_back({.disk = disk, .pending_bytes = kGiB, .pending_age = 24h});
+      volume.report.GetMutable().home_disks.push_back(
+          {.disk = disk, .pending_bytes = kGiB, .pending_age = 24h});
     }
   }
   RunFor(kStep);
@@ -118,7 +120,8 @@ TEST_F(CapSelectionTest, NewNodeInACatchUpIsNotExchangedRepeatedly) {
   const VolumeId id = CreateVolume(kGiB);
   RunFor(kStep);
   VolumeObservation& volume = cluster_.volumes.at(id);
-  volume.report.home_disks = {{.disk = GetHome(id, 1), .pending_bytes = kGiB, .pending_age = 24h}};
+  volume.report.GetMutable().home_disks = {
+      {.disk = GetHome(id, 1), .pending_bytes = kGiB, .pending_age = 24h}};
   RunFor(kStep);
   volume.command = {true, cluster_.time};
   RunFor(kStep);
@@ -171,15 +174,15 @@ TEST_F(CapSelectionTest, ExchangeForReadsLastsWhileTheySaturateADisk) {
   RunFor(1min);
   VolumeId volume = 1;
   while (IsPowered(GetHome(volume, 0).node)) ++volume;
-  cluster_.volumes.at(volume).report.home_disks = {
+  cluster_.volumes.at(volume).report.GetMutable().home_disks = {
       {.disk = GetHome(volume, 0), .waiting_request_count = 1000}};
   const DiskId disk = GetHome(volume, 0);
   for (int step = 0; step < 200 && !IsPowered(disk.node); ++step) RunFor(kStep);
-  cluster_.volumes.at(volume).report.home_disks.clear();
+  cluster_.volumes.at(volume).report.GetMutable().home_disks.clear();
 
   // Delayed writes need the slot for the catch-up of a second home.
   const VolumeId delayed_volume = volume == 5 ? 4 : 5;
-  VolumeReport& report = cluster_.volumes.at(delayed_volume).report;
+  VolumeReport& report = cluster_.volumes.at(delayed_volume).report.GetMutable();
   report.are_writes_delayed = true;
   report.needed_nodes = {GetHome(delayed_volume, 1).node};
   for (auto& [id, rate] : read_rates_) rate = id == volume ? 1 : 5;

@@ -11,7 +11,7 @@ class ReadHistoryTest : public PolicyFixture {
     const VolumeId volume = CreateVolume(10 * kGiB);
     RunFor(1min);
     RecordReads(volume, 1);
-    VolumeCounters& counters = cluster_.volumes.at(volume).report.counters;
+    VolumeCounters& counters = cluster_.volumes.at(volume).report.GetMutable().counters;
     for (int count = 0; count < 12; ++count) {
       counters.read_count += scan.read_count;
       counters.home_read_count += scan.home_read_count;

@@ -48,7 +48,7 @@ TEST_F(StallRiskTest, HeavyWriterSpinsUntilADayWithoutReadsHasBeenObserved) {
   const VolumeId writer = CreateVolume(3 * kHomeCapacity);
   const auto count_held_disks_after = [&](Duration duration) {
     for (; duration > 0s; duration -= 1min) {
-      cluster_.volumes.at(writer).report.counters.write_count += 6000;
+      cluster_.volumes.at(writer).report.GetMutable().counters.write_count += 6000;
       RunFor(1min);
     }
     return std::ranges::count_if(ListDisks(writer, 0), [&](DiskId disk) {

@@ -83,13 +83,13 @@ class BulkPlanner {
     };
     for (const VolumeId id : std::views::keys(result_.writers)) {
       const VolumeObservation& volume = *model_.volumes.at(id).observation;
-      for (const HomeDiskReport& home : volume.report.home_disks) {
+      for (const HomeDiskReport& home : volume.report->home_disks) {
         if (home.pending_bytes > 0) mark_disk(home.disk);
       }
       const std::optional<uint32_t> index = FindImportedRun(volume);
       if (!index) continue;
       for (const RunPlacement& run :
-           volume.record.runs | std::views::drop(*index) |
+           volume.record->runs | std::views::drop(*index) |
                std::views::take(std::max<size_t>(previous_.home_stripe_width, 1))) {
         std::ranges::for_each(run.disks, mark_disk);
       }
@@ -312,11 +312,11 @@ bool HasOtherClients(const ClusterModel& model, const DiskModel& disk) {
 }
 
 std::optional<uint32_t> FindImportedRun(const VolumeObservation& volume) {
-  const std::vector<RunPlacement>& runs = volume.record.runs;
+  const std::vector<RunPlacement>& runs = volume.record->runs;
   const auto current = std::ranges::find_if(runs, [&](const RunPlacement& run) {
-    return !run.is_internal() && run.range.end() > volume.report.allocated_size;
+    return !run.is_internal() && run.range.end() > volume.report->allocated_size;
   });
-  if (current == runs.end() || volume.record.is_preallocated) return std::nullopt;
+  if (current == runs.end() || volume.record->is_preallocated) return std::nullopt;
   return current - runs.begin();
 }
 

@@ -9,7 +9,7 @@ class BulkPlannerTest : public PolicyFixture {
                 uint64_t write_size) {
     for (; duration > 0s; duration -= kStep) {
       for (const VolumeId id : ids) {
-        VolumeCounters& counters = cluster_.volumes.at(id).report.counters;
+        VolumeCounters& counters = cluster_.volumes.at(id).report.GetMutable().counters;
         counters.write_count += write_rate * (kStep / 1s);
         counters.written_bytes += write_rate * (kStep / 1s) * write_size;
       }
@@ -69,7 +69,7 @@ TEST_F(BulkPlannerTest, CapEndsTheSeparateLogs) {
 TEST_F(BulkPlannerTest, DatabaseKeepsItsLogGroupsAndSpreadsOnlyItsWrittenRuns) {
   StartCluster(6, 12);
   const VolumeId database = CreateVolume(400 * kGiB);
-  VolumeReport& report = cluster_.volumes.at(database).report;
+  VolumeReport& report = cluster_.volumes.at(database).report.GetMutable();
   report.allocated_size = 400 * kGiB;
   report.run_entry_counts.assign(8, 10'000);
   WriteFor(5min, {database}, 2000, 8 * kKiB);

@@ -11,7 +11,8 @@ TEST_F(LogPlannerTest, NextPolicyKeepsTheManagersAndLogPairsOfEveryVolume) {
   for (int count = 0; count < 96; ++count) read_rates_[CreateVolume(400 * kGiB)] = 10;
   const auto run_with_writes = [&](Duration duration) {
     for (; duration > 0s; duration -= kStep) {
-      for (auto& [id, volume] : cluster_.volumes) volume.report.counters.write_count += 5 * id * 2;
+      for (auto& [id, volume] : cluster_.volumes)
+        volume.report.GetMutable().counters.write_count += 5 * id * 2;
       RunFor(kStep);
     }
   };
@@ -44,7 +45,8 @@ TEST_F(LogPlannerTest, HundredsOfLightWritersShareOneGroup) {
   StartCluster(12, 12);
   for (int count = 0; count < 600; ++count) CreateVolume(kGiB);
   for (Duration elapsed{}; elapsed < 5min; elapsed += kStep) {
-    for (auto& [id, volume] : cluster_.volumes) volume.report.counters.write_count += 10;
+    for (auto& [id, volume] : cluster_.volumes)
+      volume.report.GetMutable().counters.write_count += 10;
     RunFor(kStep);
   }
   EXPECT_EQ(plan_.roles.log_groups.size(), 1);
@@ -60,7 +62,7 @@ TEST_F(LogPlannerTest, GroupOfManyVolumesRarelyReplacesAMemberAndKeepsOnePair) {
     const std::vector<LogPair> previous_pairs = plan_.volumes.at(id).log_pairs;
     // A member with a home costs more than an empty disk.
     VolumeObservation& volume = cluster_.volumes.at(id);
-    volume.record.runs.front().disks.front() = plan_.roles.log_groups.at(0).disks.at(0);
+    volume.record.GetMutable().runs.front().disks.front() = plan_.roles.log_groups.at(0).disks.at(0);
     ++volume.change_count;
     RunFor(kStep);
     if (plan_.volumes.at(id).log_pairs == previous_pairs) continue;
@@ -84,7 +86,7 @@ TEST_F(LogPlannerTest, LogLeavesTheDiskOfAVolumeThatQueueingMakesMissItsTarget) 
     return std::ranges::count(get_members(), GetHome(entry.first, 0)) > 0;
   });
   ASSERT_NE(volume, cluster_.volumes.end());
-  volume->second.report.counters.slow_read_count += 35;
+  volume->second.report.GetMutable().counters.slow_read_count += 35;
   RunFor(1min);
   EXPECT_THAT(get_members(), testing::Not(testing::Contains(GetHome(volume->first, 0))));
 }
@@ -102,7 +104,7 @@ TEST_F(LogPlannerTest, MixedClusterLogsOnFlashUntilThatFills) {
   RunFor(1h);
   for (const auto& [id, volume] : cluster_.volumes) {
     EXPECT_TRUE(std::ranges::all_of(plan_.volumes.at(id).log_pairs.at(0), is_flash));
-    for (const RunPlacement& run : volume.record.runs) {
+    for (const RunPlacement& run : volume.record->runs) {
       EXPECT_TRUE(std::ranges::none_of(run.disks, is_flash));
     }
   }

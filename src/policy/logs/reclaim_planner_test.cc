@@ -14,11 +14,12 @@ class ReclaimPlannerTest : public PolicyFixture {
   }
 
   void SetBacklog(DiskId disk, Duration age) {
-    cluster_.volumes.at(volume_).report.home_disks = {
+    cluster_.volumes.at(volume_).report.GetMutable().home_disks = {
         {.disk = disk, .pending_bytes = kMiB, .pending_age = age}};
   }
   void WriteOtherVolume() {
-    VolumeCounters& counters = cluster_.volumes.at(CreateVolume(700 * kGiB)).report.counters;
+    VolumeCounters& counters =
+        cluster_.volumes.at(CreateVolume(700 * kGiB)).report.GetMutable().counters;
     for (Duration elapsed{}; elapsed < 10min; elapsed += kStep) {
       counters.written_bytes += 50 * kMiB;
       RunFor(kStep);
@@ -50,8 +51,9 @@ TEST_F(ReclaimPlannerTest, SmallBacklogThatPinsTheLogsBootsItsServer) {
 TEST_F(ReclaimPlannerTest, CatchUpOnAServerThatIsPoweredForAMoveDoesNotOverdrawTheBudget) {
   const DiskId disk = GetHome(volume_, 1);
   VolumeObservation& volume = cluster_.volumes.at(volume_);
-  volume.state.runs.emplace_back().homes = {
-      {.disk = GetHome(volume_, 0)}, {.disk = disk}, {.disk = {7, 0}, .is_leaving = true}};
+  volume.state.runs = std::vector{RunState{.homes = {{.disk = GetHome(volume_, 0)},
+                                                     {.disk = disk},
+                                                     {.disk = {7, 0}, .is_leaving = true}}}};
   ++volume.change_count;
   RunFor(1min);
   ASSERT_TRUE(IsPowered(disk.node));

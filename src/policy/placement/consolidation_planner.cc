@@ -94,7 +94,7 @@ class ConsolidationPlanner::TransferStarter {
       : model_(model), space_(space), started_(started), moves_(moves) {
     for (const Transfer& transfer : started) {
       for (const uint32_t index : transfer.run_indexes) {
-        CountRun(transfer, model.volumes.at(transfer.volume).observation->record.runs[index]);
+        CountRun(transfer, model.volumes.at(transfer.volume).observation->record->runs[index]);
       }
     }
     for (const HomeMove& move : moves) {
@@ -151,11 +151,11 @@ class ConsolidationPlanner::TransferStarter {
     Transfer started{queued.volume, queued.source, queued.target, queued.tier};
     std::erase_if(queued.run_indexes, [&](uint32_t index) {
       if (IsObsolete(queued, volume.record, index)) return true;
-      const RunPlacement& run = volume.record.runs[index];
+      const RunPlacement& run = volume.record->runs[index];
       const auto other_homes = std::span(run.disks).subspan(1);
       if (reserved_sizes_[queued.target] + run.range.length > space_.GetFreeSize(queued.target) ||
           !HasBandwidth(queued) || IsMoving(volume, index) ||
-          std::as_const(model_).decisions.sleep.volumes[volume.record.id].has_sustained_writes ||
+          std::as_const(model_).decisions.sleep.volumes[volume.record->id].has_sustained_writes ||
           !AddToMigrationBatch(model_, other_homes)) {
         return false;
       }

@@ -49,7 +49,7 @@ class ProviderTest : public ConsolidationTest {
 
   void RecordRequests(int step, bool is_peak) {
     for (auto& [id, volume] : cluster_.volumes) {
-      if (id % 10 != 0) ++volume.report.counters.write_count;
+      if (id % 10 != 0) ++volume.report.GetMutable().counters.write_count;
       if (!IsCold(id) && (is_peak || (id + step) % 12 == 0)) RecordReads(id, 8);
     }
   }
@@ -75,7 +75,7 @@ class ProviderTest : public ConsolidationTest {
   void ExpectValidLayout() const {
     std::map<DiskId, uint64_t> used_sizes;
     for (const auto& [id, volume] : cluster_.volumes) {
-      for (const RunPlacement& run : volume.record.runs) {
+      for (const RunPlacement& run : volume.record->runs) {
         ASSERT_NE(run.disks[0].node % 3, run.disks[1].node % 3);
         for (const DiskId disk : run.disks) used_sizes[disk] += run.range.length;
       }
@@ -151,12 +151,12 @@ class HotRunTest : public ConsolidationTest {
   void RunBursts(bool is_skewed) {
     for (VolumeId index = 0; index < 5 * kVolumeCount; ++index) {
       VolumeObservation& volume = cluster_.volumes.at(1 + (index % kVolumeCount));
-      const size_t run_count = volume.record.runs.size();
-      volume.report.run_read_counts.resize(run_count);
+      const size_t run_count = volume.record->runs.size();
+      volume.report.GetMutable().run_read_counts.resize(run_count);
       for (size_t read = 0; read < run_count; ++read) {
-        ++volume.report.run_read_counts[is_skewed ? kHotRunIndex : read];
+        ++volume.report.GetMutable().run_read_counts[is_skewed ? kHotRunIndex : read];
       }
-      RecordReads(volume.record.id, run_count);
+      RecordReads(volume.record->id, run_count);
       RunFor(30min);
     }
   }
@@ -169,8 +169,9 @@ TEST_F(HotRunTest, HotRunsAreGatheredWithFewMovesAndTheOtherDisksSleep) {
   std::set<DiskId> hot_disks;
   std::map<DiskId, uint64_t> used_sizes;
   for (const auto& [id, volume] : cluster_.volumes) {
-    hot_disks.insert(volume.record.runs[kHotRunIndex].disks[0]);
-    for (const RunPlacement& run : volume.record.runs) used_sizes[run.disks[0]] += run.range.length;
+    hot_disks.insert(volume.record->runs[kHotRunIndex].disks[0]);
+    for (const RunPlacement& run : volume.record->runs)
+      used_sizes[run.disks[0]] += run.range.length;
   }
   EXPECT_LE(hot_disks.size(), 2);
   for (const auto& [disk, size] : used_sizes) EXPECT_LE(size, kHomeCapacity);
@@ -196,7 +197,8 @@ TEST_F(HotRunTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
   RunBursts(/*is_skewed=*/true);
   std::set<NodeId> second_nodes;
   for (const HomeMove& move : policy_->PlanMoves(cluster_, {})) {
-    second_nodes.insert(cluster_.volumes.at(move.volume).record.runs[move.run_index].disks[1].node);
+    second_nodes.insert(
+        cluster_.volumes.at(move.volume).record->runs[move.run_index].disks[1].node);
   }
   ASSERT_FALSE(second_nodes.empty());
   RunFor(9min);
@@ -209,16 +211,18 @@ TEST_F(HotRunTest, SecondHomeConfirmsAMoveInStandby) {
   RunBursts(/*is_skewed=*/true);
   const HomeMove move = policy_->PlanMoves(cluster_, {}).at(0);
   VolumeObservation& volume = cluster_.volumes.at(move.volume);
-  ASSERT_TRUE(ApplyMove(volume.record, move));
-  for (const RunPlacement& run : volume.record.runs) {
-    auto& homes = volume.state.runs.emplace_back().homes;
+  ASSERT_TRUE(ApplyMove(volume.record.GetMutable(), move));
+  std::vector<RunState> runs;
+  for (const RunPlacement& run : volume.record->runs) {
+    auto& homes = runs.emplace_back().homes;
     for (const DiskId disk : run.disks) homes.push_back({.disk = disk, .is_readable = true});
   }
-  volume.state.runs[move.run_index].homes.push_back(
+  runs[move.run_index].homes.push_back(
       {.disk = *move.source, .is_readable = true, .is_leaving = true});
+  volume.state.runs = runs;
   ++volume.change_count;
   RunFor(15min);
-  const DiskId disk = volume.record.runs[move.run_index].disks[1];
+  const DiskId disk = volume.record->runs[move.run_index].disks[1];
   EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);
 }
 
@@ -233,7 +237,7 @@ TEST_F(HotRunTest, CapEndsTheMigrationBatch) {
 TEST_F(HotRunTest, ColdDisksSleepBeyondTheBudgetOnlyWhileQueueingMissesTheTarget) {
   cluster_.volumes.clear();
   StartCluster(4, kVolumeCount);
-  VolumeReport& report = cluster_.volumes.at(CreateVolume(8 * kTiB)).report;
+  VolumeReport& report = cluster_.volumes.at(CreateVolume(8 * kTiB)).report.GetMutable();
   report.run_read_counts = {0};
   for (int index = 0; index < 5; ++index) {
     report.run_read_counts[0] += 50'000;
@@ -256,17 +260,17 @@ TEST_F(ConsolidationTest, CongestedRunGetsItsSecondHomeOnASpinningDiskOfAnotherR
   read_rates_[resident] = 5;
   RunFor(1h);
   VolumeObservation& volume = cluster_.volumes.at(id);
-  volume.report.run_read_counts = {0, 100};
-  volume.report.counters.read_count += 100;
+  volume.report.GetMutable().run_read_counts = {0, 100};
+  volume.report.GetMutable().counters.read_count += 100;
   RunFor(30min);
   EXPECT_EQ(ApplyMoves(), 0);
 
-  volume.report.run_read_counts = {0, 200};
-  volume.report.counters.read_count += 100;
-  volume.report.counters.slow_read_count += 40;
+  volume.report.GetMutable().run_read_counts = {0, 200};
+  volume.report.GetMutable().counters.read_count += 100;
+  volume.report.GetMutable().counters.slow_read_count += 40;
   RunFor(20min);
   EXPECT_EQ(ApplyMovesFor(5min), 1);
-  const std::vector<DiskId>& disks = volume.record.runs[1].disks;
+  const std::vector<DiskId>& disks = volume.record->runs[1].disks;
   EXPECT_EQ(disks[1], GetHome(resident, 0));
   EXPECT_NE(disks[0].node % 3, disks[1].node % 3);
 }

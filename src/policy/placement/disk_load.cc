@@ -66,7 +66,7 @@ bool IsMoving(const VolumeObservation& volume, uint32_t run_index) {
   if (run_index >= volume.state.runs.size()) return false;
   return std::ranges::any_of(volume.state.runs[run_index].homes, [&](const HomeRecord& home) {
     return !home.is_readable ||
-           !absl::c_linear_search(volume.record.runs[run_index].disks, home.disk);
+           !absl::c_linear_search(volume.record->runs[run_index].disks, home.disk);
   });
 }
 

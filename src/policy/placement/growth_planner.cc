@@ -61,11 +61,12 @@ class GrowthPlanner {
 
   // The state of a volume without a move can lack its runs.
   void AddRuns(const VolumeObservation& volume) {
-    for (uint32_t index = 0; index < volume.record.runs.size(); ++index) {
-      const RunPlacement& run = volume.record.runs[index];
+    for (uint32_t index = 0; index < volume.record->runs.size(); ++index) {
+      const RunPlacement& run = volume.record->runs[index];
       if (!IsMoving(volume, index)) {
         for (const DiskId disk : run.disks) {
-          if (sources_.contains(disk)) sources_[disk].candidates.push_back({&volume.record, index});
+          if (sources_.contains(disk))
+            sources_[disk].candidates.push_back({&*volume.record, index});
         }
         continue;
       }

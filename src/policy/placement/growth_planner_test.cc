@@ -24,7 +24,7 @@ class GrowthPlannerTest : public PolicyFixture {
   // Sets the reservation of each run on `disk` to that share of its length.
   void FillRuns(DiskId disk, double share) {
     for (auto& [id, volume] : cluster_.volumes) {
-      for (RunPlacement& run : volume.record.runs) {
+      for (RunPlacement& run : volume.record.GetMutable().runs) {
         if (std::ranges::count(run.disks, disk) == 0) continue;
         run.unreserved_size =
             static_cast<uint64_t>((1 - share) * static_cast<double>(run.range.length));
@@ -35,7 +35,7 @@ class GrowthPlannerTest : public PolicyFixture {
   uint64_t SumReservedSizes(DiskId disk) const {
     uint64_t size = 0;
     for (const auto& [id, volume] : cluster_.volumes) {
-      for (const RunPlacement& run : volume.record.runs) {
+      for (const RunPlacement& run : volume.record->runs) {
         size += std::ranges::count(run.disks, disk) * run.GetReservedSize();
       }
     }

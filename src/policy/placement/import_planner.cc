@@ -44,7 +44,7 @@ class ImportPlanner {
     for (uint32_t distance = 0; distance < width; ++distance) {
       for (const auto& [volume, current_index] : imports) {
         const uint32_t index = current_index + distance;
-        if (index >= volume->observation->record.runs.size()) continue;
+        if (index >= volume->observation->record->runs.size()) continue;
         ClaimDisks(*volume, index, /*may_move=*/distance > 0);
       }
     }
@@ -55,7 +55,7 @@ class ImportPlanner {
 
   void ClaimDisks(const VolumeModel& volume, uint32_t index, bool may_move) {
     const VolumeObservation& observed = *volume.observation;
-    const RunPlacement& run = observed.record.runs[index];
+    const RunPlacement& run = observed.record->runs[index];
     may_move = may_move && IsUnwritten(observed, run) && !IsMoving(observed, index);
     std::vector<DiskId> disks = run.disks;
     for (size_t gear = 0; gear < disks.size(); ++gear) {

@@ -23,7 +23,7 @@ double EstimateSharedLoad(const ClusterModel& model, const VolumeModel& volume) 
 
 void AddRuns(const ClusterModel& model, const LayoutCost& cost, const VolumeModel& volume,
              const DiskIndexes& disk_indexes, const DiskTiers& tiers, LayoutDraft& draft) {
-  const std::vector<RunPlacement>& runs = volume.observation->record.runs;
+  const std::vector<RunPlacement>& runs = volume.observation->record->runs;
   const double load = EstimateSharedLoad(model, volume);
   for (uint32_t index = 0; index < runs.size(); ++index) {
     const RunPlacement& run = runs[index];

@@ -51,7 +51,7 @@ DiskLoad* FindMirrorDisk(const ClusterModel& model, const SpaceMap& space, const
 bool CanMirror(const ClusterModel& model, const VolumeModel& volume, const RunPlacement& run,
                const ClusterLoad& cluster) {
   const DiskId first = run.disks.front();
-  return run.disks.size() == volume.observation->record.replica_count &&
+  return run.disks.size() == volume.observation->record->replica_count &&
          model.nodes[first.node].is_running() && cluster[first.node][first.index].move_count == 0 &&
          std::ranges::all_of(run.disks, [&](DiskId disk) {
            return model.GetDisk(disk).is_usable &&
@@ -68,7 +68,7 @@ void PlanMirrorMoves(const ClusterModel& model, const SpaceMap& space, ClusterLo
   for (const auto& [id, volume] : model.volumes) {
     // The copy would compete with the reads that it is to relieve.
     if (!volume.congested_run || volume.history.is_in_use()) continue;
-    const RunPlacement& run = volume.observation->record.runs[*volume.congested_run];
+    const RunPlacement& run = volume.observation->record->runs[*volume.congested_run];
     if (!CanMirror(model, volume, run, cluster)) continue;
     DiskLoad* const target = FindMirrorDisk(model, space, run, target_nodes, cluster);
     if (target == nullptr) continue;

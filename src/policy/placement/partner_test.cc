@@ -40,7 +40,7 @@ class PartnerTest : public PolicyFixture {
 
   void VisitRuns(absl::FunctionRef<void(const RunPlacement&)> visit) const {
     for (const auto& [id, volume] : cluster_.volumes) {
-      std::ranges::for_each(volume.record.runs, visit);
+      std::ranges::for_each(volume.record->runs, visit);
     }
   }
 
@@ -49,7 +49,7 @@ class PartnerTest : public PolicyFixture {
     std::map<DiskId, uint64_t> sizes;
     for (const HomeMove& move : policy_->PlanMoves(cluster_, lost_disks)) {
       sizes[move.target.value()] +=
-          cluster_.volumes.at(move.volume).record.runs[move.run_index].range.length;
+          cluster_.volumes.at(move.volume).record->runs[move.run_index].range.length;
     }
     return sizes;
   }
@@ -213,7 +213,7 @@ TEST_F(RebalancingTest, SpaceOfANewRackBecomesUsableWithoutMovingFirstHomes) {
   EXPECT_TRUE(MakeRunPlacer(config_, cluster_, plan_)(record));
   const auto get_first_home = [](const RunPlacement& run) { return run.disks.front(); };
   for (const auto& [id, volume] : previous.volumes) {
-    EXPECT_TRUE(std::ranges::equal(volume.record.runs, cluster_.volumes.at(id).record.runs, {},
+    EXPECT_TRUE(std::ranges::equal(volume.record->runs, cluster_.volumes.at(id).record->runs, {},
                                    get_first_home, get_first_home));
   }
 }

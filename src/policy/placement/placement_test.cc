@@ -14,7 +14,7 @@ TEST_F(PlacementTest, LargeVolumeFillsFewDisksOfOneMirroredPair) {
   const VolumeId volume = CreateVolume(2 * kTiB);
   EXPECT_EQ(ListDisks(volume, 0).size(), 3);
   uint64_t offset = 0;
-  for (const RunPlacement& run : cluster_.volumes.at(volume).record.runs) {
+  for (const RunPlacement& run : cluster_.volumes.at(volume).record->runs) {
     EXPECT_EQ(run.range.offset, offset);
     EXPECT_EQ(run.disks[0].node, 1);
     EXPECT_EQ(run.disks[1].node, 2);
@@ -42,7 +42,7 @@ TEST_F(PlacementTest, OnePlacerForManyVolumesEqualsOneForEach) {
   for (const auto& [id, volume] : cluster_.volumes) {
     VolumeRecord record = volume.record;
     record.runs.clear();
-    EXPECT_TRUE(std::ranges::equal(place_runs(record).value(), volume.record.runs, {},
+    EXPECT_TRUE(std::ranges::equal(place_runs(record).value(), volume.record->runs, {},
                                    &RunPlacement::disks, &RunPlacement::disks))
         << "volume " << id;
   }
@@ -76,7 +76,7 @@ TEST_F(PlacementTest, CapWithRoomForABootKeepsArchivesOnTheirOwnServers) {
 TEST_F(PlacementTest, FullServersKeepOnePartner) {
   StartCluster(8, 12);
   for (uint64_t size = 7 * kGiB; size < 2 * kTiB; size += 71 * kGiB) {
-    for (const RunPlacement& run : cluster_.volumes.at(CreateVolume(size)).record.runs) {
+    for (const RunPlacement& run : cluster_.volumes.at(CreateVolume(size)).record->runs) {
       ASSERT_EQ(run.disks[1].node, run.disks[0].node + 1);
     }
   }
@@ -204,7 +204,7 @@ TEST_F(PlacementTest, UnwrittenRunsAheadOfImportsAreStripedOverSeparateDisks) {
   const DiskId current_disk = GetHome(imports[0], 0);
   for (int step = 0; step < 60; ++step) {
     for (const VolumeId id : imports) {
-      VolumeReport& report = cluster_.volumes.at(id).report;
+      VolumeReport& report = cluster_.volumes.at(id).report.GetMutable();
       report.allocated_size += 500 * kMiB;
       report.counters.written_bytes += 2500 * kMiB;  // The width follows the rate.
     }
@@ -214,11 +214,11 @@ TEST_F(PlacementTest, UnwrittenRunsAheadOfImportsAreStripedOverSeparateDisks) {
   EXPECT_EQ(ApplyMoves(), 0);
   std::set<DiskId> disks;
   for (const VolumeId id : imports) {
-    const std::vector<RunPlacement>& runs = cluster_.volumes.at(id).record.runs;
+    const std::vector<RunPlacement>& runs = cluster_.volumes.at(id).record->runs;
     for (size_t index = 1; index <= 8; ++index) disks.insert(runs[index].disks[0]);
   }
   EXPECT_GE(disks.size(), 15);
-  EXPECT_EQ(cluster_.volumes.at(imports[0]).record.runs[1].disks[0], current_disk);
+  EXPECT_EQ(cluster_.volumes.at(imports[0]).record->runs[1].disks[0], current_disk);
   EXPECT_LE(ListDisks(idle, 0).size(), 2);
 }
 

@@ -24,7 +24,7 @@ class SpaceMapPlacer final : public Placer {
     needs_powered_home_ = plan.is_hard_cap_reached;
   }
 
-  void SetVolume(const VolumeRecord& record, const VolumeState& state) override {
+  void SetVolume(const VolumeRecord& record, const ObservedState& state) override {
     space_.SetVolume(record,
                      BuildVolumeLayout(record, state, std::vector<double>(record.runs.size())));
   }
@@ -32,14 +32,14 @@ class SpaceMapPlacer final : public Placer {
   void EraseVolume(VolumeId id) override { space_.EraseVolume(id); }
 
   Result<std::vector<RunPlacement>> PlaceRuns(const VolumeRecord& volume) override {
-    SpaceMap::VolumeUsage previous = space_.GetVolumeUsage(volume.id);
+    const SpaceMap::VolumeUsage previous = space_.GetVolumeUsage(volume.id);
     const uint64_t usable_size = space_.SumUsableSizes();
     auto runs = PlaceNewRuns(model_, volume, needs_powered_home_, space_);
     if (runs) {
       const Result<> checked = CheckRepairReserve(volume, *runs, usable_size);
       if (!checked) runs = ForwardError(checked);
     }
-    if (!runs) space_.SetVolumeUsage(volume.id, std::move(previous));
+    if (!runs) space_.SetVolumeUsage(volume.id, previous);
     return runs;
   }
 
@@ -76,11 +76,15 @@ std::unique_ptr<Placer> MakePlacer(const Config& config) {
   return std::make_unique<SpaceMapPlacer>(config);
 }
 
+void FillPlacer(Placer& placer, const ClusterObservation& cluster, const PowerPlan& plan) {
+  placer.UpdateNodes(cluster, plan);
+  for (const auto& [id, volume] : cluster.volumes) placer.SetVolume(volume.record, volume.state);
+}
+
 RunPlacer MakeRunPlacer(const Config& config, const ClusterObservation& cluster,
                         const PowerPlan& plan) {
   const std::shared_ptr<Placer> placer = MakePlacer(config);
-  placer->UpdateNodes(cluster, plan);
-  for (const auto& [id, volume] : cluster.volumes) placer->SetVolume(volume.record, volume.state);
+  FillPlacer(*placer, cluster, plan);
   return [placer](const VolumeRecord& volume) { return placer->PlaceRuns(volume); };
 }
 

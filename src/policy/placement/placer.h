@@ -17,7 +17,7 @@ class Placer {
   // Takes the current nodes of `cluster`. Precedes every other call that involves one of them.
   virtual void UpdateNodes(const ClusterObservation& cluster, const PowerPlan& plan) = 0;
   // Replaces the space that the volume occupies, including the runs that PlaceRuns has added.
-  virtual void SetVolume(const VolumeRecord& record, const VolumeState& state) = 0;
+  virtual void SetVolume(const VolumeRecord& record, const ObservedState& state) = 0;
   virtual void EraseVolume(VolumeId id) = 0;
   // Returns the runs that extend `volume.runs` to cover `volume.size`, and adds them to the space
   // that the volume occupies. Fails with kNoSpace, and then adds nothing.
@@ -27,6 +27,8 @@ class Placer {
 };
 
 std::unique_ptr<Placer> MakePlacer(const Config& config);
+// Gives `placer` the nodes and all volumes of `cluster`.
+void FillPlacer(Placer& placer, const ClusterObservation& cluster, const PowerPlan& plan);
 
 // Calls Placer::PlaceRuns.
 using RunPlacer = std::function<Result<std::vector<RunPlacement>>(const VolumeRecord& volume)>;

@@ -22,7 +22,7 @@ struct RunReference {
   const VolumeObservation* volume = nullptr;
   uint32_t index = 0;
 
-  const RunPlacement& placement() const { return volume->record.runs[index]; }
+  const RunPlacement& placement() const { return volume->record->runs[index]; }
   const std::vector<DiskId>& disks() const { return placement().disks; }
   uint64_t size() const { return placement().range.length; }
   std::optional<DiskId> FindCopyTarget() const {
@@ -67,9 +67,9 @@ class SeparationPlanner {
     for (const HomeRecord& home : run.volume->state.runs[run.index].homes) {
       if (home.is_readable && space_.AcceptsHomes(home.disk) &&
           space_.IsSeparate(home.disk.node, run.disks())) {
-        moves_.push_back({run.volume->record.id, run.index, run.SelectDiskToReplace(), home.disk,
+        moves_.push_back({run.volume->record->id, run.index, run.SelectDiskToReplace(), home.disk,
                           "its home in another rack has returned"});
-        moved_runs_.emplace(run.volume->record.id, run.index);
+        moved_runs_.emplace(run.volume->record->id, run.index);
         return true;
       }
     }
@@ -81,7 +81,7 @@ class SeparationPlanner {
     for (const auto& [id, volume] : model_.volumes) {
       const size_t first_index = runs.size();
       size_t allowed_count = kMaxPendingMovesPerVolume;
-      for (uint32_t index = 0; index < volume.observation->record.runs.size(); ++index) {
+      for (uint32_t index = 0; index < volume.observation->record->runs.size(); ++index) {
         const RunReference run{volume.observation, index};
         if (run.disks().size() > 1 && !model_.domains.SpansTwoDomains(run.disks(), &DiskId::node)) {
           if (!RevertRepair(run)) runs.push_back(run);
@@ -120,7 +120,7 @@ class SeparationPlanner {
         disks[disk].expected_free_size += footprint.departing_bytes;
         disks[disk].has_first_gear |= footprint.first_gear_bytes > 0;
       }
-      for (uint32_t index = 0; index < volume.observation->record.runs.size(); ++index) {
+      for (uint32_t index = 0; index < volume.observation->record->runs.size(); ++index) {
         const RunReference run{volume.observation, index};
         if (run.FindCopyTarget()) continue;
         for (const DiskId disk : run.disks()) disks[disk].runs.push_back(run);
@@ -150,7 +150,7 @@ class SeparationPlanner {
     const NodeId node = run.disks().front().node;
     const auto is_evictable = [&](const RunReference& other) {
       return space_.IsSeparate(node, other.disks()) &&
-             !moved_runs_.contains({other.volume->record.id, other.index});
+             !moved_runs_.contains({other.volume->record->id, other.index});
     };
     std::vector<std::tuple<bool, bool, DiskId>> candidates;
     for (const auto& [disk, contents] : disks) {

@@ -91,16 +91,17 @@ class ReplacementPlanner {
     const size_t partner_count = GetPartnerCount(model_);
     if (partner_count == 1) return UINT64_MAX;
     uint64_t size = space_.SumIncomingSizes();
-    for (const PendingRun& run : runs) size += run.volume->record.runs[run.index].GetReservedSize();
+    for (const PendingRun& run : runs)
+      size += run.volume->record->runs[run.index].GetReservedSize();
     return std::max(size / partner_count,
                     static_cast<uint64_t>(model_.disk_costs.mean_capacity / 2));
   }
 
   // Leaves the pending runs to ReplaceHomes.
   void RevertRepairs(const VolumeObservation& volume) {
-    const size_t run_count = std::min(volume.record.runs.size(), volume.state.runs.size());
+    const size_t run_count = std::min(volume.record->runs.size(), volume.state.runs.size());
     for (uint32_t index = 0; index < run_count && moves_.size() < kMaxReplacementCount; ++index) {
-      const std::vector<DiskId>& disks = volume.record.runs[index].disks;
+      const std::vector<DiskId>& disks = volume.record->runs[index].disks;
       const std::vector<HomeRecord>& homes = volume.state.runs[index].homes;
       const auto replacement = std::ranges::find_if(homes, [&](const HomeRecord& home) {
         return home.is_repair_target && std::ranges::count(disks, home.disk) > 0;
@@ -115,7 +116,7 @@ class ReplacementPlanner {
                SpansTwoRacksWith(other_homes, home.disk);
       });
       if (original == homes.end()) continue;
-      moves_.push_back({volume.record.id, index, replacement->disk, original->disk,
+      moves_.push_back({volume.record->id, index, replacement->disk, original->disk,
                         "the lost home has returned"});
     }
   }
@@ -126,7 +127,7 @@ class ReplacementPlanner {
   }
 
   void ReplaceHomes(PendingRun& run, Remedy remedy) {
-    for (size_t gear = 0; gear < run.volume->record.replica_count; ++gear) {
+    for (size_t gear = 0; gear < run.volume->record->replica_count; ++gear) {
       if (gear == run.disks.size() || (gear < run.disks.size() && MustLeave(run.disks[gear]))) {
         PlaceHome(run, gear, remedy);
       }
@@ -195,7 +196,7 @@ class ReplacementPlanner {
   }
 
   void RemoveDestroyedHomes(PendingRun& run) {
-    const std::vector<RunState>& states = run.volume->state.runs;
+    const PackedVector<RunState>& states = run.volume->state.runs;
     if (run.index >= states.size()) return;
     // The manager keeps only as many homes as the run has disks.
     const size_t copy_count = CountCopies(states[run.index].homes, [&](const HomeRecord& home) {
@@ -207,7 +208,7 @@ class ReplacementPlanner {
         continue;
       }
       std::erase(run.disks, disk);
-      moves_.push_back({run.volume->record.id, run.index, disk, std::nullopt,
+      moves_.push_back({run.volume->record->id, run.index, disk, std::nullopt,
                         "its disk is destroyed, and no other disk has space"});
     }
   }

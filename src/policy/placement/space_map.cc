@@ -1,6 +1,7 @@
 #include "policy/placement/space_map.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 #include <cmath>
@@ -9,6 +10,7 @@
 
 #include "metadata/home_checkpoint_limits.h"
 #include "metadata/thin_volume.h"
+#include "policy/placement/packed_usage.h"
 
 namespace spindown {
 namespace {
@@ -141,21 +143,21 @@ void SpaceMap::SetVolume(const VolumeRecord& record, const VolumeLayout& layout)
         std::llround(group.share * static_cast<double>(record.GetPlacedSize())));
     AddMirroredSizes(group, size, usage);
   }
-  SetVolumeUsage(record.id, std::move(usage));
+  SetVolumeUsage(record.id, usage);
 }
 
-const SpaceMap::VolumeUsage& SpaceMap::GetVolumeUsage(VolumeId id) const {
+SpaceMap::VolumeUsage SpaceMap::GetVolumeUsage(VolumeId id) const {
   const auto found = volumes_.find(id);
-  return found == volumes_.end() ? kDefaultValue<VolumeUsage> : found->second;
+  return found == volumes_.end() ? VolumeUsage() : UnpackUsage(found->second);
 }
 
-void SpaceMap::SetVolumeUsage(VolumeId id, VolumeUsage usage) {
+void SpaceMap::SetVolumeUsage(VolumeId id, const VolumeUsage& usage) {
   CountVolume(GetVolumeUsage(id), -1);
   CountVolume(usage, 1);
   if (usage.disks.empty()) {
     volumes_.erase(id);
   } else {
-    volumes_[id] = std::move(usage);
+    volumes_[id] = PackUsage(usage);
   }
 }
 
@@ -195,8 +197,9 @@ SpaceMap::Fit SpaceMap::GetBestFit(NodeId node, const Query& query, bool is_part
 
 std::optional<DiskId> SpaceMap::FindDisk(const HomeRequest& request,
                                          absl::FunctionRef<bool(NodeId)> is_eligible) const {
-  const Query query{request, GetVolumeUsage(request.volume), IsSmall(request),
-                    GetStripeWidth(request), GetVolumePartnerCount(request)};
+  const VolumeUsage usage = GetVolumeUsage(request.volume);
+  const Query query{request, usage, IsSmall(request), GetStripeWidth(request),
+                    GetVolumePartnerCount(request)};
   const PartnerChoice partner = FindPartner(query);
   if (partner.prefers_new_partner) {
     if (const std::optional<DiskId> disk = FindNewPartnerDisk(query, is_eligible)) return disk;
@@ -277,7 +280,8 @@ std::optional<DiskId> SpaceMap::FindBestDisk(const Query& query, NodeId partner,
 }
 
 void SpaceMap::Reserve(const HomeRequest& request, DiskId disk, uint64_t size) {
-  VolumeUsage& volume = volumes_[request.volume];
+  VolumeUsage volume = GetVolumeUsage(request.volume);
+  const absl::Cleanup store_usage = [&] { volumes_[request.volume] = PackUsage(volume); };
   DiskUsage added = MakeUsage(request, size, /*home_count=*/1);
   if (request.is_repair) added.incoming_size = size;
   const auto [entry, is_new] = volume.disks.try_emplace(disk);

@@ -71,8 +71,8 @@ class SpaceMap {
   void UpdateNodes(const ClusterObservation& cluster, std::span<const DiskId> lost_disks);
   void SetVolume(const VolumeRecord& record, const VolumeLayout& layout);
   void EraseVolume(VolumeId id) { SetVolumeUsage(id, {}); }
-  const VolumeUsage& GetVolumeUsage(VolumeId id) const;
-  void SetVolumeUsage(VolumeId id, VolumeUsage usage);
+  VolumeUsage GetVolumeUsage(VolumeId id) const;
+  void SetVolumeUsage(VolumeId id, const VolumeUsage& usage);
 
   // The largest run. Each disk keeps this much free for moves, while the cluster has other space.
   uint64_t max_run_size() const { return max_run_size_; }
@@ -198,7 +198,8 @@ class SpaceMap {
       0;                          // Of the nodes with first homes of volumes other than archives.
   std::vector<NodeSpace> nodes_;  // Indexed by node ID.
   std::vector<RackSpace> racks_;  // A cluster without racks has one.
-  absl::flat_hash_map<VolumeId, VolumeUsage> volumes_;  // Never iterated.
+  // Each VolumeUsage is packed into a sixth of its size. Never iterated.
+  absl::flat_hash_map<VolumeId, std::vector<char>> volumes_;
 };
 
 }  // namespace spindown

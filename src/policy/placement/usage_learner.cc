@@ -69,7 +69,7 @@ std::vector<double> MeasureLeadingShares(const ClusterModel& model) {
   for (const auto& [id, volume] : model.volumes) {
     if (!volume.history.usage().has_weights()) continue;
     volume_count += 1;
-    const std::vector<RunPlacement>& runs = volume.observation->record.runs;
+    const std::vector<RunPlacement>& runs = volume.observation->record->runs;
     const std::vector<double> shares = volume.history.usage().EstimateReadShares(runs, {});
     const std::vector<double> byte_shares = UsageHistory().EstimateReadShares(runs, {});
     for (size_t index = 0; index < std::min(excesses.size(), runs.size()); ++index) {
@@ -95,10 +95,10 @@ void LearnPrices(const ClusterModel& model, Duration elapsed, size_t period,
 }
 
 void SampleRuns(const PolicyConfig& policy, Duration elapsed, VolumeModel& volume) {
-  const std::vector<RunPlacement>& runs = volume.observation->record.runs;
+  const std::vector<RunPlacement>& runs = volume.observation->record->runs;
   UsageHistory& usage = volume.history.usage();
   const uint32_t busiest_run =
-      usage.ObserveRuns(elapsed, runs, volume.observation->report.run_read_counts);
+      usage.ObserveRuns(elapsed, runs, volume.observation->report->run_read_counts);
   const VolumeCounters previous = std::exchange(volume.sampled_counters, volume.counters);
   const auto get_increment = [&](uint64_t VolumeCounters::* counter) {
     return static_cast<double>(GetCounterIncrement(previous.*counter, volume.counters.*counter));

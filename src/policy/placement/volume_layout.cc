@@ -69,13 +69,14 @@ void AddFootprints(const RunPlacement& run, std::span<const HomeRecord> homes,
 
 }  // namespace
 
-VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const VolumeState& state,
+VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const ObservedState& state,
                                std::vector<double> run_read_shares) {
   const std::vector<RunPlacement>& runs = record.runs;
+  const std::vector<RunState> run_states = state.runs.Unpack();
   VolumeLayout layout = {.run_read_shares = std::move(run_read_shares)};
   for (size_t index = 0; index < runs.size(); ++index) {
     std::span<const HomeRecord> homes;
-    if (index < state.runs.size()) homes = state.runs[index].homes;
+    if (index < run_states.size()) homes = run_states[index].homes;
     AddFootprints(runs[index], homes, layout);
 
     HomeGroup group = BuildHomeGroup(runs[index], homes);

@@ -5,17 +5,18 @@
 
 #include <vector>
 
+#include "base/boxed_vector.h"
 #include "policy/observation.h"
 
 namespace spindown {
 
 // The runs of one volume that have their homes on the same disks.
 struct HomeGroup {
-  absl::InlinedVector<DiskId, 3> readable_disks;  // In gear order.
-  std::vector<DiskId> copy_targets;               // Desired homes that a copy or a repair needs.
+  absl::InlinedVector<DiskId, 2> readable_disks;  // In gear order.
+  BoxedVector<DiskId> copy_targets;               // Desired homes that a copy or a repair needs.
   double share = 0;                               // Of the volume's bytes.
   double read_share = 0;                          // Of the volume's home reads.
-  std::vector<DiskId> damaged_disks;  // The readable ones that cannot serve all of a run.
+  BoxedVector<DiskId> damaged_disks;  // The readable ones that cannot serve all of a run.
   // `copy_targets` only confirm their watermarks, which a mounted disk does in standby.
   bool is_copy_complete = false;
 
@@ -39,7 +40,7 @@ struct VolumeLayout {
   std::vector<double> run_read_shares;
 };
 
-VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const VolumeState& state,
+VolumeLayout BuildVolumeLayout(const VolumeRecord& record, const ObservedState& state,
                                std::vector<double> run_read_shares);
 
 }  // namespace spindown

@@ -32,8 +32,8 @@ std::vector<HotRun> ListHotRuns(const ClusterModel& model) {
     if (!model.GetState(volume).has_sustained_writes) continue;
     const double write_rate = volume.write_rate.per_second();
     if (volume.written_byte_rate.per_second() >= kMaxWriteSize * write_rate) continue;
-    const std::vector<uint32_t>& counts = volume.observation->report.run_entry_counts;
-    const std::vector<RunPlacement>& placements = volume.observation->record.runs;
+    const std::vector<uint32_t>& counts = volume.observation->report->run_entry_counts;
+    const std::vector<RunPlacement>& placements = volume.observation->record->runs;
     const double total_count = std::accumulate(counts.begin(), counts.end(), 0.0);
     for (uint32_t index = 0; index < std::min(counts.size(), placements.size()); ++index) {
       if (counts[index] == 0 || placements[index].is_internal()) continue;
@@ -72,7 +72,7 @@ class WriteBalancer {
 
  private:
   static const RunPlacement& GetPlacement(const HotRun& run) {
-    return run.volume->observation->record.runs[run.index];
+    return run.volume->observation->record->runs[run.index];
   }
 
   double GetLoad(const HotRun& run, DiskId disk) const {

@@ -97,7 +97,7 @@ void MarkHomes(const ClusterModel& model, const VolumeModel& volume, HomeTerms& 
     for (const HomeGroup& group : volume.layout.groups) MarkGroup(model, volume, group, uses);
   }
   if (!state.has_sustained_writes) return;
-  for (const HomeDiskReport& report : volume.observation->report.home_disks) {
+  for (const HomeDiskReport& report : volume.observation->report->home_disks) {
     if (report.pending_bytes > 0) uses[report.disk].takes_sustained_writes = true;
   }
 }
@@ -106,7 +106,7 @@ void MarkHomes(const ClusterModel& model, const VolumeModel& volume, HomeTerms& 
 void MarkUnreclaimedLogs(const VolumeModel& volume, const DiskTable<DiskUse>& uses,
                          LogTerms& logs) {
   std::optional<Duration> pending_age;
-  for (const HomeDiskReport& report : volume.observation->report.home_disks) {
+  for (const HomeDiskReport& report : volume.observation->report->home_disks) {
     if (report.pending_bytes > 0 && uses[report.disk].is_needed_for_homes) {
       pending_age = std::max(pending_age.value_or(0s), report.pending_age);
     }
@@ -123,7 +123,7 @@ bool IsRunningCatchUp(const ClusterModel& model, DiskId id) {
 // reach their idle timeout, so that every batch would wait for a spin-up.
 void MarkCatchUpSourceLogs(const ClusterModel& model, const VolumeObservation& volume,
                            LogTerms& logs) {
-  if (std::ranges::none_of(volume.report.home_disks, [&](const HomeDiskReport& report) {
+  if (std::ranges::none_of(volume.report->home_disks, [&](const HomeDiskReport& report) {
         return report.pending_bytes > 0 && IsRunningCatchUp(model, report.disk);
       })) {
     return;

@@ -15,13 +15,14 @@ TEST_F(DiskPlannerTest, LogThatACatchUpHasWokenSpinsUntilTheCatchUpEnds) {
   VolumeObservation& volume = cluster_.volumes.at(id);
   volume.state.streams = {{.members = {{{woken_log}, {standby_log}}}, .end_index = 1}};
   ++volume.change_count;
-  volume.report.home_disks = {{.disk = GetHome(id, 0), .pending_bytes = kGiB, .pending_age = 24h}};
+  volume.report.GetMutable().home_disks = {
+      {.disk = GetHome(id, 0), .pending_bytes = kGiB, .pending_age = 24h}};
   GetDisk(woken_log).state = DiskState::kSpinningUp;
   RunFor(1min);
   EXPECT_EQ(GetDisk(woken_log).state, DiskState::kIdle);
   EXPECT_EQ(GetDisk(standby_log).state, DiskState::kStandby);
 
-  volume.report.home_disks.clear();
+  volume.report.GetMutable().home_disks.clear();
   RunFor(1min);
   EXPECT_EQ(GetDisk(woken_log).state, DiskState::kStandby);
 }

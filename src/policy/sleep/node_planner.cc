@@ -108,17 +108,17 @@ void DemandUndrainableLoggers(const ClusterModel& model, const VolumeObservation
                               HomeDemands& result) {
   const auto has_needed_member = [&](const StreamRecord& stream) {
     return std::ranges::any_of(stream.members, [&](const StreamMember& member) {
-      return std::ranges::count(volume.report.needed_nodes, member.disk.node) > 0;
+      return std::ranges::count(volume.report->needed_nodes, member.disk.node) > 0;
     });
   };
-  if (volume.report.phase != ManagerPhase::kRecovering ||
+  if (volume.report->phase != ManagerPhase::kRecovering ||
       std::ranges::none_of(volume.state.streams, has_needed_member)) {
     return;
   }
   for (const StreamRecord& stream : volume.state.streams) {
     // The recovering manager drops its own empty streams when a member drains.
     const bool is_unused =
-        stream.epoch == volume.report.epoch && stream.committed_end_index == stream.start_index;
+        stream.epoch == volume.report->epoch && stream.committed_end_index == stream.start_index;
     if (is_unused && !has_needed_member(stream)) continue;
     for (const StreamMember& member : stream.members) {
       const NodeModel& node = model.nodes.at(member.disk.node);

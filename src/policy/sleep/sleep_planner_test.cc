@@ -29,7 +29,7 @@ class SleepPlannerTest : public PolicyFixture {
 
   bool IsHomeSpinning() { return IsSpinning(GetDisk(GetHome(volume_, 0)).state); }
   uint64_t GetStallCount() const {
-    return cluster_.volumes.at(volume_).report.counters.stalled_read_count;
+    return cluster_.volumes.at(volume_).report->counters.stalled_read_count;
   }
 
   VolumeId volume_ = 0;
@@ -60,7 +60,7 @@ TEST_F(SleepPlannerTest, OftenReadVolumeSleepsUntilItHasSpentItsAllowance) {
 TEST_F(SleepPlannerTest, VolumeThatQueueingMakesMissItsTargetSleeps) {
   RunBursts(8, 1h, 4h);
   ASSERT_TRUE(IsHomeSpinning());
-  cluster_.volumes.at(volume_).report.counters.slow_read_count += 50;
+  cluster_.volumes.at(volume_).report.GetMutable().counters.slow_read_count += 50;
   RunBursts(100, 1h, 1h);
   EXPECT_FALSE(IsHomeSpinning());
 }

@@ -53,7 +53,7 @@ TEST_F(SlotPlannerTest, OnlyHomesOfLatencyVolumesKeepTheirSlotsOn) {
   RunFor(1h);
   EXPECT_TRUE(ShouldPowerOff(GetHome(id, 0)));
   EXPECT_TRUE(ShouldPowerOff(GetHome(id, 1)));
-  cluster_.volumes.at(id).record.volume_class = VolumeClass::kLatency;
+  cluster_.volumes.at(id).record.GetMutable().volume_class = VolumeClass::kLatency;
   ++cluster_.volumes.at(id).change_count;
   RunFor(kStep);
   EXPECT_FALSE(ShouldPowerOff(GetHome(id, 1)));

@@ -74,8 +74,8 @@ Decision DecideOffload(const ClusterModel& model, const VolumeModel& volume) {
   if (!GetPreviousState(model, volume).is_awake()) return sleep;
   const Duration overdue_time = volume.history.idle_time() - kParameters.volumes.offload_idle_time;
   if (overdue_time < 0s) return {kActive, "recent reads"};
-  const bool is_reclaiming =
-      std::ranges::any_of(volume.observation->report.home_disks, [&](const HomeDiskReport& report) {
+  const bool is_reclaiming = std::ranges::any_of(
+      volume.observation->report->home_disks, [&](const HomeDiskReport& report) {
         return report.pending_bytes > 0 && report.pending_age >= overdue_time &&
                IsSpinning(model.GetDisk(report.disk).report.state);
       });

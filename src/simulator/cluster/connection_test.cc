@@ -28,7 +28,7 @@ class ClusterConnectionTest : public testing::Test {
   }
   Leader& GetLeader() { return *cluster_.FindLeader(); }
   std::string GetExportName() {
-    return ExportName{"share", GetLeader().observation().volumes.at(kVolume).record.fence_token}
+    return ExportName{"share", GetLeader().observation().volumes.at(kVolume).record->fence_token}
         .Format();
   }
   void Connect() { connection_ = Await(gateway_->client->Open(GetExportName())).value(); }
@@ -340,7 +340,7 @@ TEST_F(ClusterConnectionTest, FencedExportNamesDoNotOpenLaterVolumesOfTheSameNam
     CreateVolume();
     EXPECT_TRUE(HasError(Await(gateway_->client->Open("share")), ErrorCode::kDetached));
     EXPECT_TRUE(HasError(Await(gateway_->client->Open(fenced_name)), ErrorCode::kDetached));
-    const uint64_t token = GetLeader().observation().volumes.at(volume + 1).record.fence_token;
+    const uint64_t token = GetLeader().observation().volumes.at(volume + 1).record->fence_token;
     EXPECT_TRUE(Await(gateway_->client->Open(ExportName{"share", token}.Format())));
   }
 }

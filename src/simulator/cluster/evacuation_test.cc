@@ -37,7 +37,7 @@ class EvacuationTest : public testing::Test {
 
   Leader& GetLeader() { return *Await(cluster_->WaitForLeader()); }
   std::vector<NodeId> GetHomeNodes() {
-    const RunPlacement& run = GetLeader().observation().volumes.at(1).record.runs.front();
+    const RunPlacement& run = GetLeader().observation().volumes.at(1).record->runs.front();
     return {run.disks[0].node, run.disks[1].node};
   }
   bool IsRemoved(NodeId node) { return GetLeader().observation().nodes.at(node).record.is_removed; }

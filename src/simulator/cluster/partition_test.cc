@@ -139,7 +139,7 @@ TEST_P(LastingPartitionTest, FullBacklogMovesTheManagerToANodeThatReachesEveryHo
   config_.manager.max_offloaded_size = 256 * kBlockSize;
   StartSite(GetParam(), {VolumeClass::kStandard}, 10s);
   const VolumeObservation& volume = GetLeader().observation().volumes.begin()->second;
-  const auto disks = volume.record.runs[0].disks;
+  const auto disks = volume.record->runs[0].disks;
   const NodeId isolated_node = disks[disks[1].node == volume.manager ? 0 : 1].node;
   NodeId connected_node = GetParam().node_count;
   while (connected_node == isolated_node || connected_node == volume.manager) --connected_node;

@@ -48,7 +48,7 @@ class ClusterCapTest : public testing::Test {
   }
   SimulatedServer& GetHomeServer(VolumeId volume, size_t gear) {
     return cluster_->GetServer(
-        GetLeader().observation().volumes.at(volume).record.runs.front().disks[gear].node);
+        GetLeader().observation().volumes.at(volume).record->runs.front().disks[gear].node);
   }
   std::vector<NodeId> ListPoweredNodes() {
     std::vector<NodeId> nodes;
@@ -110,10 +110,10 @@ TEST_F(ClusterCapTest, ServicedServerIsVerifiedUnderAFullCap) {
     ASSERT_TRUE(Await(GetLeader().ApplyNodeAction(GetHomeServer(1, gear).id(), action)));
   }
   world_.RunFor(20s);
-  const VolumeReport& report = GetLeader().observation().volumes.at(1).report;
-  ASSERT_EQ(report.intact_home_count, 1);
+  const CopyOnWrite<VolumeReport>& report = GetLeader().observation().volumes.at(1).report;
+  ASSERT_EQ(report->intact_home_count, 1);
   EXPECT_FALSE(ExceedsMachineCount(3, 30min));
-  EXPECT_EQ(report.intact_home_count, 2);
+  EXPECT_EQ(report->intact_home_count, 2);
 }
 
 TEST_F(ClusterCapTest, OneArchiveReadDoesNotStallThousandsOfReads) {

@@ -22,7 +22,7 @@ class PreservationTest : public SnapshotTest {
     return WaitUntil([&] {
       EXPECT_TRUE(Await(GetLeader().RefreshReports()));
       return std::ranges::all_of(GetLeader().observation().volumes, [](const auto& volume) {
-        return volume.second.report.offloaded_bytes == 0;
+        return volume.second.report->offloaded_bytes == 0;
       });
     });
   }
@@ -45,7 +45,7 @@ TEST_F(PreservationTest, WritesToManyUnitsWakeNoHome) {
     ASSERT_TRUE(Await(connection->Write(offset, MakeData(kSectorSize, 'b'))));
     ASSERT_LT(world_.clock().GetTime() - start_time, 1s) << "offset=" << offset;
   }
-  for (const DiskId disk : GetVolume().record.runs.front().disks) {
+  for (const DiskId disk : GetVolume().record->runs.front().disks) {
     EXPECT_FALSE(IsSpinning(GetLeader().cluster().GetDiskState(disk)));
   }
   CutPower();
@@ -104,8 +104,8 @@ TEST_F(PreservationTest, RevertLeavesTheReserveToThePreservation) {
     ASSERT_TRUE(WaitForReclaim());
     Await(Sleep(1min));  // Until no connection is listed.
     ASSERT_TRUE(Await(GetLeader().StartRevert({"share", "old"})));
-    ASSERT_TRUE(WaitUntil([&] { return !GetVolume().record.revert_intent; }))
-        << "round_index=" << round_index << ": " << GetVolume().report.blocked_reason;
+    ASSERT_TRUE(WaitUntil([&] { return !GetVolume().record->revert_intent; }))
+        << "round_index=" << round_index << ": " << GetVolume().report->blocked_reason;
     ASSERT_TRUE(IsFilled("share", kAll, 'a'));
     ASSERT_TRUE(IsFilled("share@new", kAll, 'b'));
     ASSERT_TRUE(Await(GetLeader().DeleteSnapshot({"share", "new"})));

@@ -13,7 +13,7 @@ TEST_F(SnapshotGrowthTest, StoreGrowsWithTheDefaultDiskCapacityWhileHomesAreDown
   StartCluster(config, {{.name = "share", .size = kGiB, .replica_count = 3}});
   Await(Sleep(1min));
   ASSERT_TRUE(CreateSnapshot("share@old"));
-  const uint64_t initial_size = GetVolume().record.GetPlacedSize(kSnapshotStoreOffset);
+  const uint64_t initial_size = GetVolume().record->GetPlacedSize(kSnapshotStoreOffset);
   for (const NodeId node : {3, 4}) {
     cluster_->GetServer(node).SetBmcResponsive(false);
     cluster_->GetServer(node).ApplyBmcReset(ResetType::kForceOff);
@@ -25,7 +25,7 @@ TEST_F(SnapshotGrowthTest, StoreGrowsWithTheDefaultDiskCapacityWhileHomesAreDown
   for (uint64_t offset = 0; offset <= initial_size; offset += kUnitSize) {
     ASSERT_TRUE(Await(connection->Write(offset, data))) << offset;
   }
-  for (const RunPlacement& run : GetVolume().record.runs) EXPECT_GT(run.range.length, 0);
+  for (const RunPlacement& run : GetVolume().record->runs) EXPECT_GT(run.range.length, 0);
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ TEST_F(SnapshotLossTest, SnapshotOfLostWritesIsNamedAndDiscardedOnlyOnRequest) {
   EraseLogs();
   EXPECT_THAT(GetRefusal(), AllOf(HasSubstr("share@new"), Not(HasSubstr("share@old"))));
   Await(Sleep(10s));
-  EXPECT_FALSE(GetVolume().report.lost_streams.empty());
+  EXPECT_FALSE(GetVolume().report->lost_streams.empty());
   EXPECT_TRUE(FindIntactSnapshot(GetLeader().cluster(), {"share", "new"}));
 
   ASSERT_TRUE(AcceptLoss(/*discards_snapshots=*/true));

@@ -13,7 +13,7 @@ TEST_F(SnapshotTest, SnapshotAndLaterWritesWakeNoHome) {
   ASSERT_TRUE(Fill("share", {0, kUnitSize}, 'a'));
   ASSERT_TRUE(Await(GetLeader().SetVolumeSleeping(kVolume, true)));
   Await(Sleep(10min));
-  const std::vector<DiskId> homes = GetVolume().record.runs.front().disks;
+  const std::vector<DiskId> homes = GetVolume().record->runs.front().disks;
   const auto is_any_home_spinning = [&] {
     return std::ranges::any_of(
         homes, [&](DiskId disk) { return IsSpinning(GetLeader().cluster().GetDiskState(disk)); });
@@ -24,7 +24,7 @@ TEST_F(SnapshotTest, SnapshotAndLaterWritesWakeNoHome) {
   ASSERT_TRUE(Fill("share", {0, kSectorSize}, 'b'));
   Await(Sleep(20s));
   EXPECT_FALSE(is_any_home_spinning());
-  EXPECT_EQ(GetVolume().report.snapshots.used_size, kUnitSize);
+  EXPECT_EQ(GetVolume().report->snapshots.used_size, kUnitSize);
   CutPower();
   EXPECT_TRUE(IsFilled("share@monday", {0, kUnitSize}, 'a'));
 }
@@ -69,7 +69,7 @@ TEST_F(SnapshotTest, ClonePinsItsSnapshotAndKeepsItsWritesDuringTheCopy) {
   EXPECT_TRUE(HasError(Await(GetLeader().DeleteSnapshot({"share", "base"})), ErrorCode::kConflict));
   EXPECT_TRUE(HasError(Await(GetLeader().DeleteVolume(kVolume, true)), ErrorCode::kConflict));
   CutPower();
-  while (GetLeader().observation().volumes.at(clone).record.clone_origin) Await(Sleep(10s));
+  while (GetLeader().observation().volumes.at(clone).record->clone_origin) Await(Sleep(10s));
   ASSERT_TRUE(Await(GetLeader().DeleteVolume(kVolume, true)));
   EXPECT_TRUE(IsFilled("clone", {0, kLastUnit.offset}, 'a'));
   EXPECT_TRUE(IsFilled("clone", {kLastUnit.offset, kSectorSize}, 'b'));

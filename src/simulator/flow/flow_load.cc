@@ -14,7 +14,7 @@ constexpr Duration kStallTime = 10s;
 
 void FlowLoad::FindVolumes(const ClusterObservation& observation) {
   std::map<std::string, VolumeId> ids;
-  for (const auto& [id, volume] : observation.volumes) ids[volume.record.name] = id;
+  for (const auto& [id, volume] : observation.volumes) ids[volume.record->name] = id;
   for (const WorkloadVolume& volume : workload_.volumes) volume_ids_.push_back(ids.at(volume.name));
   volume_indexes_.assign(std::ranges::max(volume_ids_) + 1, kNoVolumeIndex);
   for (uint32_t index = 0; index < volume_ids_.size(); ++index) {
