@@ -73,7 +73,11 @@ TEST_F(VolumeScanTest, SummaryEvaluatesOnlyTheVolumesThatAChangeAffects) {
     const VolumeSummary expected = Await(reference.SummarizeVolumes()).value();
     EXPECT_EQ(summary.condition_counts, expected.condition_counts);
     EXPECT_EQ(summary.urgent_volumes, expected.urgent_volumes);
-    EXPECT_EQ(summary.offloaded_bytes, expected.offloaded_bytes);
+    uint64_t offloaded_bytes = 0;
+    for (const auto& [id, volume] : GetLeader().observation().volumes) {
+      offloaded_bytes += volume.report->offloaded_bytes;
+    }
+    EXPECT_EQ(summary.offloaded_bytes, offloaded_bytes);
     EXPECT_EQ(summary.repair.degraded_count, expected.repair.degraded_count);
     const auto get_demand = [](const VolumeSummarizer& source) {
       const RepairDemands::Node& demand = source.repair_demands().nodes.at(2);

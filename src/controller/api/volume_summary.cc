@@ -20,6 +20,11 @@ bool HasStreamInOneRack(const ClusterState& cluster, const VolumeEntry& volume) 
 
 }  // namespace
 
+void VolumeSummary::CountVolume(VolumeCondition condition) {
+  ++volume_count;
+  ++condition_counts[std::to_underlying(condition)];
+}
+
 int VolumeSummary::AddVolume(const VolumeEntry& volume, const VolumeStatus& status) {
   const bool is_blocked = !status.blocked_reason.empty();
   const bool is_recovering = status.condition == VolumeCondition::kRecovering;
@@ -27,12 +32,10 @@ int VolumeSummary::AddVolume(const VolumeEntry& volume, const VolumeStatus& stat
   const bool has_single_rack_data =
       status.single_rack_home_bytes > 0 || status.single_rack_record_count > 0;
   const bool is_unhealthy = is_blocked || is_degraded || has_single_rack_data;
-  ++volume_count;
-  ++condition_counts[std::to_underlying(status.condition)];
+  CountVolume(status.condition);
   if (is_blocked || is_recovering) ++waiting_count;
   if (is_unhealthy) ++unhealthy_count;
   if (status.has_lost_records) ++lost_record_count;
-  offloaded_bytes += volume.observation.report->offloaded_bytes;
   if (is_degraded) ++repair.degraded_count;
   if (status.is_migrating) ++repair.migrating_count;
   repair.remaining_bytes += status.repair_bytes;
@@ -77,6 +80,7 @@ Task<Result<VolumeSummary>> VolumeSummarizer::SummarizeVolumes() {
   if (!scanned) co_return ForwardError(scanned);
   summary.SortUrgentVolumes();
   const ClusterState& cluster = controller_.leader()->cluster();
+  summary.offloaded_bytes = cluster.offloaded_bytes();
   if (volumes_.size() != summary.volume_count || volumes_.size() != cluster.volumes().size()) {
     volumes_.EraseIf([&](const auto& entry) {
       if (cluster.FindVolume(entry.first) != nullptr) return false;
@@ -113,6 +117,7 @@ void VolumeSummarizer::UpdateInputs(const Leader& leader) {
   if (std::exchange(term_id_, leader.store().leader().term_id) != leader.store().leader().term_id)
     ClearVolumes();
   ++generation_;
+  log_failures_ = ListLogFailures(cluster);
   SetInput(cluster_input_,
            {leader.store().term(), cluster.domains().has_racks(), cluster.log_reset_time()});
   for (const auto& [id, node] : cluster.nodes()) {
@@ -148,13 +153,12 @@ void VolumeSummarizer::AddVolume(const Leader& leader, const VolumeEntry& volume
     repair_demands_.AddShares(cached.repair_shares);
   }
   if (cached.healthy && IsCurrent(volume, *cached.healthy)) {
-    summary.AddVolume(volume, {.condition = cached.healthy->condition,
-                               .redundancy = volume.record().replica_count});
+    summary.CountVolume(cached.healthy->condition);
     return;
   }
   ++evaluation_count_;
   const ClusterState& cluster = leader.cluster();
-  const VolumeStatus status = GetVolumeStatus(leader.view(), volume);
+  const VolumeStatus status = GetVolumeStatus(leader.view(), volume, log_failures_);
   HealthyVolume evaluated{.change_count = volume.change_count,
                           .generation = generation_,
                           .condition = status.condition,

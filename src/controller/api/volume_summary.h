@@ -17,6 +17,7 @@ namespace spindown {
 struct VolumeSummary {
   static constexpr size_t kMaxListedCount = 2500;
 
+  void CountVolume(VolumeCondition condition);  // Suffices for a healthy volume.
   // Returns the urgency of the volume, which is 0 if it needs no attention.
   int AddVolume(const VolumeEntry& volume, const VolumeStatus& status);
   // Call it after the last AddVolume.
@@ -99,7 +100,8 @@ class VolumeSummarizer {
   NodeTable<Input<NodeInput>> node_inputs_;
   DiskTable<Input<DiskInput>> disk_inputs_;
   NodeTable<bool> has_timely_reports_;
-  uint64_t term_id_ = 0;  // Of both caches.
+  LogFailures log_failures_;  // Of the current slice of a scan.
+  uint64_t term_id_ = 0;      // Of both caches.
   VolumeMap<CachedVolume> volumes_;
   RepairDemands repair_demands_;
 };

@@ -152,11 +152,10 @@ std::string FindPowerOffObstacle(const LeaderView& view, const NodeEntry& node) 
     return fmt::format("{} reclaims the log records of another draining node", name);
   }
   for (const VolumeId id : node.home_volumes) {
-    const VolumeEntry& volume = view.cluster.volumes().at(id);
+    if (!IsVolumeAwake(view, id)) continue;
+    const VolumeEntry& volume = *view.cluster.FindVolume(id);
     for (const RunState& run : volume.observation.state.runs) {
-      if (!HasHomeOn(run, node.id())) continue;
-      if (IsVolumeAwake(view, id) &&
-          HoldsLastPoweredHome(view.cluster, volume.observation.report, run, node.id())) {
+      if (HoldsLastPoweredHome(view.cluster, volume.observation.report, run, node.id())) {
         return fmt::format("{} holds the last powered home of awake volume {}", name,
                            volume.record().name);
       }

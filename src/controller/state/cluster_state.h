@@ -110,6 +110,7 @@ struct NodeEntry {
 // What the leader knows about a volume.
 struct VolumeEntry {
   VolumeObservation& observation;
+  VolumeId volume_id = 0;  // A scan then need not load the record.
   Revision record_revision = 0;
   Revision state_revision = 0;
   EpochRecord epoch;  // Epoch 0 before the first assignment.
@@ -123,7 +124,7 @@ struct VolumeEntry {
 
   // False until the manager of the current epoch has loaded the volume and reported it.
   bool has_loaded_report() const { return observation.report->record_revision != 0; }
-  VolumeId id() const { return observation.record->id; }
+  VolumeId id() const { return volume_id; }
   // The next change of the record invalidates the reference.
   const VolumeRecord& record() const { return *observation.record; }
 };
@@ -184,6 +185,7 @@ class ClusterState {
 
   // Returns the counters of all volumes, including those deleted in this term.
   VolumeReport SumVolumeCounters() const;
+  uint64_t offloaded_bytes() const { return offloaded_bytes_; }  // Of all volumes.
 
   // Set by every change that calls for a new plan.
   Trigger& changed() { return changed_; }
@@ -224,6 +226,7 @@ class ClusterState {
   // Each applies a committed change to the cache.
   void ApplyVolumeRecord(Stored<VolumeRecord> stored);
   void ApplyEpoch(const EpochRecord& epoch);
+  void SetReport(VolumeEntry& volume, VolumeReport report);
   void EraseVolume(VolumeId id);
   Task<Result<>> RefreshVolumeState(VolumeId id);
   // Afterwards the cache has every state that was committed before the call.
@@ -258,6 +261,7 @@ class ClusterState {
   std::deque<std::pair<VolumeChange, VolumeIdSet>> subscriptions_;
   Revision listed_state_revision_ = 0;  // The cache has every VolumeState up to this revision.
   VolumeReport deleted_volume_counters_;
+  uint64_t offloaded_bytes_ = 0;
   Trigger changed_;
   uint64_t home_change_count_ = 0;
   std::optional<TimePoint> log_reset_time_;

@@ -21,6 +21,7 @@ class DroppedHomeTest : public ControllerFixture {
     const VolumeEntry& entry = GetLeader().cluster().volumes().at(id);
     observation_ = entry.observation;
     observation_.record.GetMutable().runs[0].disks[1] = kTarget;
+    volume_.volume_id = id;
     volume_.epoch = entry.epoch;
     volume_.state_revision = observation_.report->layout_revision;
     volume_.loaded_report_time = GetLeader().view().environment.GetTime() + 1ms;

@@ -57,6 +57,8 @@ void UnlistedService::ApplyPlan() {
 }
 
 std::map<std::string, UnlistedVolume> UnlistedService::ListVolumes(VolumeId adopting_volume) const {
+  const auto has_entries = [](const auto& entry) { return !entry.second.record.entries.empty(); };
+  if (std::ranges::none_of(records_, has_entries)) return {};
   std::set<std::pair<DiskId, HomeKey>> adopted_homes;
   for (const auto& [id, volume] : cluster_.volumes()) {
     if (id == adopting_volume) continue;

@@ -172,19 +172,19 @@ bool HasLogFailedSince(const NodeEntry& node, std::optional<TimePoint> report_ti
 }
 
 // Returns the fewest intact members of any stream that may have opened since the last report.
-uint32_t CountUnreportedLogCopies(const LeaderView& view, const VolumeEntry& volume) {
+uint32_t CountUnreportedLogCopies(const LeaderView& view, const VolumeEntry& volume,
+                                  const LogFailures& failures) {
   if (!MayHaveUnreportedStream(view, volume)) return 2;
-  std::vector<NodeId> failed_nodes;
+  std::optional<NodeId> previous_id;
   uint32_t same_rack_logger_count = 0;
-  for (const auto& [id, node] : view.cluster.nodes()) {
-    if (!HasLogFailedSince(node, volume.loaded_report_time)) continue;
-    failed_nodes.push_back(id);
-    if (node.record().allows_same_rack_logs) ++same_rack_logger_count;
+  for (const auto& [time, node] : failures) {
+    if (time < volume.loaded_report_time.value_or(TimePoint::max())) break;
+    if (!HasLogFailedSince(*node, volume.loaded_report_time)) continue;
+    if (node->record().allows_same_rack_logs && ++same_rack_logger_count == 2) return 0;
+    if (previous_id && view.cluster.domains().AreSeparate(*previous_id, node->id())) return 0;
+    previous_id = node->id();
   }
-  if (failed_nodes.empty()) return 2;
-  const bool may_form_pair =
-      same_rack_logger_count >= 2 || view.cluster.domains().SpansTwoDomains(failed_nodes);
-  return may_form_pair ? 0 : 1;
+  return previous_id ? 1 : 2;
 }
 
 // The leader learns of streams only from reports. Since its last one, the manager may have opened a
@@ -351,7 +351,31 @@ bool HoldsOnlyCopy(const ClusterState& cluster, NodeId node) {
   });
 }
 
+// It has each node for which HasLogFailedSince can be true, at least with the time that that needs.
+LogFailures ListLogFailures(const ClusterState& cluster) {
+  LogFailures failures;
+  for (const auto& [id, node] : cluster.nodes()) {
+    if (HasLogFailedSince(node, std::nullopt)) {
+      failures.emplace_back(TimePoint::max(), &node);
+    } else if (HasLogFailedSince(node, TimePoint::min())) {
+      failures.emplace_back(
+          std::max<std::optional<TimePoint>>(node.disk_failure_time, node.lifecycle.running_since())
+              .value(),
+          &node);
+    }
+  }
+  std::ranges::stable_sort(failures, std::greater(), &LogFailures::value_type::first);
+  return failures;
+}
+
 VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) {
+  return GetVolumeStatus(
+      view, volume,
+      MayHaveUnreportedStream(view, volume) ? ListLogFailures(view.cluster) : LogFailures());
+}
+
+VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume,
+                             const LogFailures& failures) {
   const VolumeRecord& record = volume.record();
   const ObservedState& state = volume.observation.state;
   const VolumeReport& report = volume.observation.report;
@@ -371,8 +395,8 @@ VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume) 
     for (const HomeRecord& home : run.homes) status.home_disks.insert(home.disk);
   }
   // Two members are all the copies of a logged write, also with three replicas.
-  const uint32_t log_count =
-      std::min(CountLogCopies(view.cluster, volume), CountUnreportedLogCopies(view, volume));
+  const uint32_t log_count = std::min(CountLogCopies(view.cluster, volume),
+                                      CountUnreportedLogCopies(view, volume, failures));
   if (log_count < 2) status.redundancy = std::min(status.redundancy, log_count);
   if (!volume.has_loaded_report() && !state.lost_ranges.empty() && !state.is_loss_provisional) {
     status.redundancy = 0;

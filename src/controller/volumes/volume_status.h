@@ -4,6 +4,8 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "controller/state/leader_view.h"
 
@@ -32,8 +34,16 @@ struct VolumeStatus {
   std::string blocked_reason;
 };
 
+// The nodes on which a log may have failed, each after the latest time of that. The latest is
+// first.
+using LogFailures = std::vector<std::pair<TimePoint, const NodeEntry*>>;
+LogFailures ListLogFailures(const ClusterState& cluster);
+
 // VolumeSummarizer must know what the status of a healthy volume depends on.
 VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume);
+// For many volumes. `failures` must have been listed since the last suspension.
+VolumeStatus GetVolumeStatus(const LeaderView& view, const VolumeEntry& volume,
+                             const LogFailures& failures);
 // False if a manager on `node` may have opened a stream that the leader does not know.
 bool HasTimelyReports(const LeaderView& view, const NodeEntry& node);
 
