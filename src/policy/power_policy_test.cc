@@ -493,7 +493,6 @@ TEST_F(PowerCapTest, ReserveIsHeldOnlyInItsHours) {
 }
 
 TEST_F(PowerCapTest, FailedServerIsExchangedForItsPartner) {
-  config_.policy.partner_count = 1;
   StartBusyCluster();
   cluster_.cap = {.max_machine_count = 7};
   RunFor(1min);
@@ -516,15 +515,34 @@ TEST_F(PowerCapTest, FailedServerIsExchangedForAllItsPartnersIfTheCapHasRoom) {
 }
 
 TEST_F(PowerCapTest, DrainingLastHomeIsNotExchangedForOneThatIsOff) {
-  config_.policy.partner_count = 1;
   StartBusyCluster();
+  ASSERT_EQ(ListDisks(1, 1).size(), 2);
+  cluster_.cap = {.max_machine_count = 8};
+  RunFor(1min);
+  cluster_.nodes.at(GetHome(1, 0).node).power_state = NodePowerState::kOff;
+  for (const DiskId disk : ListDisks(1, 1)) {
+    cluster_.nodes.at(disk.node).power_state = NodePowerState::kDraining;
+  }
+  RunFor(kStep);
+  for (const DiskId disk : ListDisks(1, 1)) EXPECT_TRUE(IsPowered(disk.node));
+  EXPECT_FALSE(IsPowered(GetHome(1, 0).node));
+}
+
+TEST_F(PowerCapTest, DrainingPartOfACopyIsExchangedForAWholeCopy) {
+  StartBusyCluster();
+  ASSERT_EQ(ListDisks(1, 1).size(), 2);
   cluster_.cap = {.max_machine_count = 7};
   RunFor(1min);
   cluster_.nodes.at(GetHome(1, 0).node).power_state = NodePowerState::kOff;
   cluster_.nodes.at(GetHome(1, 1).node).power_state = NodePowerState::kDraining;
   RunFor(kStep);
-  EXPECT_TRUE(IsPowered(GetHome(1, 1).node));
-  EXPECT_FALSE(IsPowered(GetHome(1, 0).node));
+  // The last powered home of an awake volume would never finish its drain.
+  EXPECT_EQ(plan_.volumes.at(1).power_state, kSleeping);
+  EXPECT_FALSE(IsPowered(GetHome(1, 1).node));
+  RunFor(2min);
+  EXPECT_EQ(CountPoweredNodes(), 7);
+  EXPECT_TRUE(IsPowered(GetHome(1, 0).node));
+  for (const auto& [id, volume] : plan_.volumes) EXPECT_EQ(volume.power_state, kReduced);
 }
 
 TEST_F(PowerCapTest, ShedAbortsABootInsteadOfWaitingForADrain) {
@@ -677,12 +695,11 @@ TEST_F(PowerCapTest, DeepCapPutsLeastActiveVolumesToSleep) {
 }
 
 TEST_F(PowerCapTest, PreviewNamesWhatPreventsTheCap) {
-  config_.policy.partner_count = 1;
   StartBusyCluster(VolumeClass::kLatency);
   EXPECT_THAT(policy_->PreviewCap(cluster_, {.max_machine_count = 3}).cap_obstacle,
               testing::HasSubstr("class latency"));
   RunFor(kStep);
-  EXPECT_EQ(CountPoweredNodes(), 14);
+  EXPECT_EQ(CountPoweredNodes(), 15);  // Seven with first homes, and their eight partners.
 }
 
 TEST_F(PowerCapTest, SoftCapIsExceededForVolumesThatAreBeingRead) {

@@ -3,12 +3,12 @@
 namespace spindown {
 namespace {
 
-// Ten sleeping volumes, each on its own pair of servers.
+// Ten volumes of about one server each, of which nine sleep. Twelve servers are powered, and the
+// reserve needs seven: it has spares for one volume's burst, but not for its lasting reads.
 class BootBudgetTest : public PolicyFixture {
  protected:
   BootBudgetTest() {
-    config_.policy.shed_reserve_percent = 50;
-    config_.policy.partner_count = 1;
+    config_.policy.shed_reserve_percent = 55;
     StartCluster(20, 1);
     for (int count = 0; count < 10; ++count) CreateVolume(kHomeCapacity / 16 * 15);
     read_rates_[1] = 1000;  // Funds the stall budget.
