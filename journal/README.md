@@ -102,6 +102,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [Home format 3](home-format.md)
 - [Slow disks and nodes](slow-parts.md)
 - [Racks as a constraint](racks.md)
+- [Reads and writes after the loss of a rack](rack-loss.md)
 - [Log pairs while a rack is declared failed](log-pairs-after-a-rack-loss.md)
 - [Partial partitions and power events](partial-partitions.md)
 - [Confirming partners before a power-off](partner-confirmation.md)

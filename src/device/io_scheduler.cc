@@ -37,6 +37,11 @@ constexpr Duration kBackgroundStarvationTime = 500ms;
 // work then gets one command for each of theirs, because writes wait for the log space that it
 // frees.
 constexpr uint32_t kSaturationDeficit = 256;
+// Failovers send the reads of many volumes to one log, until their managers have buffered the hot
+// records. For this time after the start of a saturation, such work on the log gets only one
+// command for each kLogReadsPerCommand of theirs; see journal/rack-loss.md.
+constexpr Duration kLogReadPreferenceTime = 3min;
+constexpr uint32_t kLogReadsPerCommand = 7;
 // Background work is overdue this long after its IoContext::request_time, or else after its start.
 constexpr Duration kOverdueAge = 30s;
 constexpr Duration kDefaultOverdueAge = 5min;
@@ -301,6 +306,10 @@ bool IoScheduler::TrySubmitReclaimShare(TimePoint now) {
       if (operation.context().priority == IoPriority::kBackground && now < operation.overdue_time) {
         continue;
       }
+      if (options_.log_range.Contains({operation.GetNextOffset(), 1}) &&
+          now < deficit_start_time_ + kLogReadPreferenceTime) {
+        background_deficit_ -= kLogReadsPerCommand - 1;
+      }
       SubmitCommand(queue, index, kMaxCommandSize, now);
       return true;
     }
@@ -357,7 +366,7 @@ void IoScheduler::SubmitCommand(FairQueue& queue, size_t volume_index, uint64_t 
     if (IsClientRead(operation) && background_deficit_ < kSaturationDeficit + queue_depth_ &&
         (!queues_[std::to_underlying(IoPriority::kUrgentReclaim)].empty() ||
          !queues_[std::to_underlying(IoPriority::kBackground)].empty())) {
-      ++background_deficit_;
+      if (background_deficit_++ == 0) deficit_start_time_ = now;
     }
   } else {
     if (background_deficit_ > 0) --background_deficit_;

@@ -101,6 +101,7 @@ class IoScheduler final : private CommandObserver, private Timer {
 
   // How many more commands the client reads have got than the background work that waited for them.
   uint32_t background_deficit_ = 0;
+  TimePoint deficit_start_time_;        // When it was last 0.
   uint64_t background_end_offset_ = 0;  // Of the last background command.
   TimePoint last_append_time_ = TimePoint::min();
   TimePoint last_priority_read_time_ = TimePoint::min();

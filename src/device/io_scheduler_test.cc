@@ -291,6 +291,20 @@ TEST_F(SaturatedDiskTest, UrgentReclaimGetsHalfOfTheCommands) {
   EXPECT_NEAR(CountNextCommands(IoPriority::kUrgentReclaim), 1000, 50);
 }
 
+TEST_F(SaturatedDiskTest, ReadsOfTheLogGetHalfOfTheCommandsOnlyAfterThreeMinutes) {
+  std::vector<ByteRange> ranges;
+  while (ranges.size() < 8000) {
+    ranges.push_back({kLogRange.offset + (ranges.size() * 128 * kKiB), 4096});
+  }
+  StartRead(ranges, {2, IoPriority::kUrgentReclaim});
+  StartScatteredRead(20'000, kClientRead);
+  CountNextCommands(IoPriority::kUrgentReclaim);
+  for (Duration elapsed = 10s; elapsed < 3min; elapsed += 10s) {
+    EXPECT_NEAR(CountNextCommands(IoPriority::kUrgentReclaim), 250, 25);
+  }
+  EXPECT_NEAR(CountNextCommands(IoPriority::kUrgentReclaim), 1000, 50);
+}
+
 TEST_F(SaturatedDiskTest, BackgroundWorkGetsHalfOfTheCommandsOnceItIsOverdue) {
   StartScatteredRead(10'000,
                      {.volume = 2, .request_time = process_.runtime().model_clock.GetTime()});

@@ -50,7 +50,9 @@ WriteBuffer::~WriteBuffer() {
 
 void WriteBuffer::Append(const LogRecord& record) {
   // A direct preservation leaves a gap in the versions.
-  if (record.version.value > first_version_.value + records_.size()) DropThrough(record.version);
+  if (!records_.empty() && record.version.value > first_version_.value + records_.size()) {
+    DropThrough(record.version);
+  }
   if (records_.empty()) first_version_ = record.version;
   SPINDOWN_CHECK(record.version.value == first_version_.value + records_.size());
   records_.push_back({record.range.offset, CompactPayload(record.data)});

@@ -55,7 +55,7 @@ class CacheBudget {
 };
 
 // The data of one volume's most recently committed records, and of the older ones that the
-// RecordReloader has read back. Every record is also in two logs.
+// RecordReloader or a client has read back. Every record is also in two logs.
 class WriteBuffer {
  public:
   // Notifies `flush_requested` when flush_version() increases.

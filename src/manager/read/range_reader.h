@@ -95,6 +95,8 @@ class RangeReader {
   // Returns the `handling_time` of a successful `response`.
   std::optional<Duration> HandleResponse(const SourceRead& read,
                                          const Result<DataResponse>& response);
+  // True if the write buffer should keep the data that has just been read for `piece`.
+  bool ShouldBuffer(const ReadPiece& piece) const;
   void HandleError(const SourceRead& read, const Error& error);
 
   Task<Result<>> PrepareRetry(SourceRank worst_rank, TimePoint deadline);

@@ -65,6 +65,23 @@ TEST_F(ReadPathTest, ReadAheadFollowsTheDiskOfTheHome) {
   EXPECT_EQ(count_misses(kMiB), 2);
 }
 
+TEST_F(ReadPathTest, RecordsAreReadFromALogOnceAfterAFailover) {
+  config_.node.cache_size = 64 * kMiB;
+  StartWithReclaimedBlock();
+  Write({512, 512}, 'b');
+  Write({2048, 1024}, 'c');
+  FailOver();
+  const auto count_log_reads = [&] {
+    return CountAccesses(3, IoPriority::kClientRead) + CountAccesses(4, IoPriority::kClientRead);
+  };
+  EXPECT_EQ(Read(kBlock), "abaaccaa");
+  const uint64_t first_count = count_log_reads();
+  ASSERT_GT(first_count, 0);
+  Write({2560, 1024}, 'd');
+  EXPECT_EQ(Read(kBlock), "abaacdda");
+  EXPECT_EQ(count_log_reads(), first_count);
+}
+
 TEST_F(ReadPathTest, LogReadIsCachedWithoutReadAheadAndReflectsWrites) {
   config_.manager.read_ahead_size = 0;
   config_.manager.cache_block_size = kBlock.length;

@@ -8,13 +8,14 @@
 namespace spindown::manager {
 namespace {
 
-void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, uint64_t log_index) {
+void AppendDiskPiece(ReadPlan& plan, ByteRange range, const Source& source, const Redirect& entry) {
   if (source.home != 0 && !plan.empty() && plan.back().source == source &&
       plan.back().data.empty() && plan.back().max_version == kLatestVersion &&
       plan.back().range.end() == range.offset) {
     plan.back().range.length += range.length;
   } else {
-    plan.push_back({.range = range, .source = source, .log_index = log_index});
+    plan.push_back(
+        {.range = range, .source = source, .log_index = entry.index, .version = entry.version});
   }
 }
 
@@ -111,7 +112,7 @@ void ReadPlanner::PlanLoggedRange(Run& run, const Redirect& entry, ReadPlan& pla
 void ReadPlanner::PlanDiskPieces(Run& run, ByteRange range, const Redirect& entry,
                                  ReadPlan& plan) const {
   run.VisitUniformParts(range, [&](ByteRange part) {
-    AppendDiskPiece(plan, part, SelectSource(run, part, entry.version, entry.stream), entry.index);
+    AppendDiskPiece(plan, part, SelectSource(run, part, entry.version, entry.stream), entry);
   });
 }
 

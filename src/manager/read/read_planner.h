@@ -16,7 +16,7 @@ struct VolumeCopies {
   VolumeContext& volume;
   RunTable& runs;
   StreamTable& streams;
-  const WriteBuffer& write_buffer;
+  WriteBuffer& write_buffer;
   StateCommitter& committer;
   Preserver* preserver = nullptr;  // Set once the volume can have snapshots.
 };
@@ -55,6 +55,7 @@ struct ReadPiece {
   ByteRange range;
   Source source;
   uint64_t log_index = 0;
+  Version version;  // Of the record, if `source` is a log.
   Payload data;
   Version max_version = kLatestVersion;  // See PlanRange.
 };

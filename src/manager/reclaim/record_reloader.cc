@@ -50,8 +50,10 @@ void RecordReloader::Update() {
   const bool was_active = std::exchange(is_active_, IsNeeded() && oldest < GetEndVersion());
   if (!tasks_.empty()) return;
   if (!is_active_ || !was_active || oldest < start_version_) {
-    write_buffer_.DropReloadedThrough(kLatestVersion);
-    loaded_version_ = {};
+    // Until it has loaded something, the buffer has only what clients have read.
+    if (std::exchange(loaded_version_, {}) != Version{}) {
+      write_buffer_.DropReloadedThrough(kLatestVersion);
+    }
     progress_time_ = volume_.model_clock().GetTime();
   }
   if (!is_active_) return;

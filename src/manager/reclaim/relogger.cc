@@ -33,6 +33,11 @@ constexpr uint64_t kMaxBatchSize = kMiB;
 constexpr uint64_t kMaxBatchSizeInRecords = 4;
 // Client writes queue behind this much re-logged data at most, plus one record.
 constexpr uint64_t kMaxUncommittedSize = 256 * kKiB;
+// After the loss of a log, all volumes of its group re-log to one pair at once, and their client
+// writes commit behind the copies. Each therefore pauses for this multiple of the time by which a
+// commit exceeds half of the hedge delay. The pair stays busy, but its queue stays short.
+constexpr int kPauseFactor = 12;
+constexpr Duration kMaxPauseTime = 1s;
 
 // True if the stream is only being moved off a node that stays powered.
 bool IsPlannedDrain(const Stream& stream) {
@@ -348,11 +353,14 @@ Task<bool> Relogger::RelogBatch(const Batch& batch) {
 
 Task<> Relogger::AppendCopies(const std::vector<Redirect>& entries, Payload data) {
   volume_.RecordProbe("manager.relogged");
+  const Stream* const source = streams_.FindStream(entries.front().stream);
+  const bool should_yield = source != nullptr && HasLostMember(*source) &&
+                            !DelaysPowerOff(*source) && !pressure_.is_short_of_log_space();
   PayloadCursor cursor(data);
   uint64_t uncommitted_size = 0;
   for (const Redirect& entry : entries) {
     if (uncommitted_size >= kMaxUncommittedSize || append_queue_.IsWindowFull()) {
-      co_await append_queue_.AwaitCommits();
+      co_await AwaitCommits(should_yield);
       uncommitted_size = 0;
     }
     // Where the entry has been superseded, the reader may have returned other data.
@@ -367,7 +375,15 @@ Task<> Relogger::AppendCopies(const std::vector<Redirect>& entries, Payload data
     });
     uncommitted_size += entry.data_size();
   }
+  co_await AwaitCommits(should_yield);
+}
+
+Task<> Relogger::AwaitCommits(bool should_yield) {
+  const TimePoint expected_time = volume_.clock().GetTime() + (volume_.config().hedge_delay / 2);
   co_await append_queue_.AwaitCommits();
+  const Duration lateness = volume_.clock().GetTime() - expected_time;
+  if (!should_yield || lateness <= 0s) co_return;
+  co_await volume_.clock().SleepFor(std::min(kPauseFactor * lateness, kMaxPauseTime));
 }
 
 void Relogger::HandleCommit(const LogRecord& record, LogLocation location) {

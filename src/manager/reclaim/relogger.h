@@ -74,6 +74,8 @@ class Relogger final : private CommitListener {
   Batch TakeBatch(std::span<const Redirect>& entries);
   // Returns false if no copy of an entry is reachable.
   Task<bool> RelogBatch(const Batch& batch);
+  // With `should_yield`, it then pauses if they were late.
+  Task<> AwaitCommits(bool should_yield);
   Task<> AppendCopies(const std::vector<Redirect>& entries, Payload data);
   void HandleCommit(const LogRecord& record, LogLocation location) override;
 

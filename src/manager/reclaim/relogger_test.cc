@@ -60,6 +60,20 @@ TEST_F(ReloggerTest, ScatteredWritesAreReloggedInOneSweepOfTheLog) {
   EXPECT_LT(ToSeconds(GetTime() - start_time), 1);
 }
 
+TEST_F(ReloggerTest, CopiesAfterTheLossOfAMemberPauseOnASlowPair) {
+  constexpr Duration kAccessDelay = 100ms;
+  constexpr int kMaxAccessCount = 20;
+  StartCluster();
+  for (uint64_t offset = 0; offset < kRunSize; offset += 64 * kKiB) Write({offset, 64 * kKiB}, 'a');
+  for (const NodeId node : {5, 6}) SetDiskFault(node, {.access_delay = kAccessDelay});
+  KillNode(3);
+  ASSERT_TRUE(WaitUntil([&] { return CountProbeHits("manager.relogged") > 0; }));
+  const uint64_t initial_count = CountAccesses(5, IoPriority::kLogAppend);
+  world_.RunFor(kMaxAccessCount * kAccessDelay);
+  EXPECT_LT(CountAccesses(5, IoPriority::kLogAppend) - initial_count, kMaxAccessCount / 2);
+  EXPECT_TRUE(WaitUntil([&] { return !HasStreamOn(3); }));
+}
+
 TEST_F(ReloggerTest, UrgentDrainIsNotPaced) {
   StartCluster();
   for (uint64_t offset = 0; offset < 2 * kRunSize; offset += kMiB) Write({offset, kMiB}, 'a');

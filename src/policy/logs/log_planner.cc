@@ -28,6 +28,9 @@ constexpr Duration kRateLearningTime = 6min;
 // The nodes of a lost rack are declared failed one by one. A group replaces no working member for
 // this time after each, because the other members of that rack only appear to work.
 constexpr Duration kFailureHoldTime = 15s;
+// Of a new member that must spin up in that time. The survivors serve the reads of the volumes that
+// have failed over, so writes need another pair at once. It never outweighs a shared rack.
+constexpr double kSpinUpCost = 8;
 
 // A change of a group makes each of its volumes commit. So a replacement that saves a cost of 1
 // waits this long for each volume of the cluster since the group's previous change, and one that
@@ -115,7 +118,8 @@ double GetCost(const ClusterModel& model, const DiskModel& disk) {
 // The state of the search for the disks of all groups in one plan.
 struct Selection {
   DiskTable<bool> is_member;
-  NodeTable<double> min_costs;  // Of a node's disks in no group. They prune the search.
+  NodeTable<double> min_costs;      // Of a node's disks in no group. They prune the search.
+  bool has_recent_failure = false;  // Of the current group.
 };
 
 void UpdateMinCosts(const ClusterModel& model, Selection& selection) {
@@ -126,6 +130,10 @@ void UpdateMinCosts(const ClusterModel& model, Selection& selection) {
     }
     selection.min_costs[node.id] = min_cost;
   }
+}
+
+double GetSpinUpCost(const DiskModel& disk, const Selection& selection) {
+  return selection.has_recent_failure && !IsSpinning(disk.report.state) ? kSpinUpCost : 0;
 }
 
 double CountLogMembers(const NodeModel& node, const Selection& selection) {
@@ -188,7 +196,7 @@ std::optional<DiskId> FindBestDisk(const ClusterModel& model, const std::vector<
           (has_pair && !model.CanHostLog(disk))) {
         continue;
       }
-      const double cost = GetCost(model, disk) + node_cost;
+      const double cost = GetCost(model, disk) + node_cost + GetSpinUpCost(disk, selection);
       if (cost >= best_cost) continue;
       best = disk.id;
       best_cost = cost;
@@ -493,6 +501,7 @@ std::vector<std::vector<LogPair>> LogPlanner::UpdateGroups(const ClusterModel& m
   std::vector<std::vector<LogPair>> group_pairs;
   for (LogGroup& group : groups_) {
     LeaveSleepingHomeNodes(model, group.disks);
+    selection.has_recent_failure = model.IsWithin(group.failure_time, kFailureHoldTime);
     if (MustKeepMembers(model, group)) {
       FillGroup(model, group.disks, selection);
     } else {

@@ -132,6 +132,23 @@ TEST_F(LogPlannerTest, LossOfAMemberOfTheFirstPairKeepsTheSecondPair) {
               testing::ElementsAre(members[2], members[3], members[1], testing::_));
 }
 
+TEST_F(LogPlannerTest, FailedMemberIsReplacedByASpinningDisk) {
+  StartCluster(48, 4);
+  for (int count = 0; count < 96; ++count) read_rates_[CreateVolume(400 * kGiB)] = 1;
+  RunFor(1h);
+  const std::vector<DiskId> members = plan_.roles.log_groups.at(0).disks;
+  for (const auto& [id, node] : cluster_.nodes) {
+    for (DiskId disk{id, 0}; disk.index < node.disks.size(); ++disk.index) {
+      if (disk.index != 1 && std::ranges::count(members, disk) == 0) {
+        GetDisk(disk).state = DiskState::kStandby;
+      }
+    }
+  }
+  cluster_.nodes.at(members.at(0).node).power_state = NodePowerState::kFailed;
+  RunFor(kStep);
+  EXPECT_EQ(plan_.roles.log_groups.at(0).disks.at(3).index, 1);
+}
+
 TEST_F(LogPlannerTest, GroupKeepsItsWorkingMembersWhileTheNodesOfARackAreDeclaredFailed) {
   StartCluster(12, 4);
   for (auto& [id, node] : cluster_.nodes) node.record.rack = fmt::format("r{}", (id - 1) / 4);
