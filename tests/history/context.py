@@ -116,10 +116,13 @@ class Context:
         if not (status := await self.hosts.get_status()):
             return None
         for node in status["nodes"]:
-            boot_id = self.damaged_nodes.get(node["name"])
-            if boot_id is not None and node["power_state"] == "on" and node["boot_id"] > boot_id:
-                if node["pid"] in self.hosts.list_process_ids(node["name"], "node"):
-                    del self.damaged_nodes[node["name"]]
+            name, state = node["name"], node["power_state"]
+            if name in self.damaged_nodes and node["boot_id"] > self.damaged_nodes[name]:
+                # The policy may power a node off soon after it has rejoined.
+                if state == "off" or (
+                    state == "on" and node["pid"] in self.hosts.list_process_ids(name, "node")
+                ):
+                    del self.damaged_nodes[name]
         is_redundant = all(
             volume["redundancy"] >= min(copy_count, volume["replicas"])
             for volume in status["volumes"]
