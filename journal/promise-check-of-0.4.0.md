@@ -1,8 +1,88 @@
 # Check of the promises of 0.4.0
 
-A model that did not write the code reviewed `b5c9eba5`. It found no loss and no wrong answer. One mutation has become nearly ineffective.
+Models that did not write the code checked two commits, and found no loss and no wrong answer.
 
-## Promises
+## Clusters of up to 32 nodes, at `5d23f3bb`
+
+Several partners, rebalancing and the reserve for a repair had only been read, and no fault seed changes a replica count or has a schedule.
+`tests/history/` now runs these on real processes. libnbd clients record every request, and a checker reads that record afterwards:
+
+    PYTHONPATH=tests /usr/bin/python3 -m history run DIRECTORY --profile partners --seed 1
+
+Each run has three etcd members, two controllers and two gateways on one host, without TLS, and partitions by nftables. The rates of the
+volumes fall as 1/n, and a few regions of each get most requests. Clients time out, move between the gateways, and leave requests in flight on abandoned
+connections. A round overlaps faults and commands for up to 30 s. Every volume must then serve, regain its copies, and be read with its snapshots.
+
+| Profile | Nodes | Subject | Runs |
+| --- | --- | --- | --- |
+| `partners` | 32 | Every fault and command; a schedule, a rename and an emergency | 2 |
+| `sheds` | 24 | Frequent sheds of 30% or 60%, and drains | 5 |
+| `full` | 18, then 23 | Filled to the reserve. A node is destroyed, and a rack is added. | 3 |
+| `thin-flash` | 16 | As `partners`, with thin volumes and flash logs, and without the emergency. CI runs it for 20 s. | 3 |
+| `lost-logs` | 16 | Ends with the erasure of every log, and `accept-loss` | 3 |
+| `overcommitted` | 9 | Thin volumes of about twice the capacity | 3 |
+| `small-logs` | 8 | Logs of 4 MiB under caps | 4 |
+| `overlaps` | 6 | Overlapping writes while their managers fail | 4 |
+| An upgrade, by a script outside this repository | 16 | Faults on `b278678`, a power cut under load with a node down and with snapshots, and then faults on the new code | 2 |
+
+The 29 runs had 1,925 faults and commands: 652 kills, pauses or power cuts of nodes or racks, 330 partitions, 192 failures of etcd, a controller
+or a gateway, 30 stops of everything, 104 erasures, 73 rollbacks, 13 destroyed nodes, 8 destroyed racks, 109 sheds and 102 changes of a replica count, among others.
+
+| Promise | Check | Count | Result |
+| --- | --- | --- | --- |
+| P1: two machines, in separate racks | A machine or a rack is damaged directly after `status` has shown two copies. After each round, the readable homes in etcd span two racks. | 198 damages; 89 complete reads; 16,535 runs | Kept |
+| P2: each sector is linearizable | No read returns an older write than one that was acknowledged or read before. A write of a fenced connection never appears later. | 349,994 reads; 15,353 more of 22 clones | Kept |
+| Overlapping writes keep their order | The same check, with the order of sending as the only valid one | 199,100 writes overlapped a pending one | Kept |
+| P3: no needed copy is powered off | A server that has gone from running to off has no log record or stream in `status`, and no last readable home in etcd | 774 power-offs | Kept |
+| P4: a read never fails, and a write only with `ENOSPC` | Every reply | 957,834 successes; 15,015 refusals, nearly all for full logs | Kept |
+| A write that a thin volume refuses has no effect | It is never read, if it lies within one part of 1 MiB | 8,673 refusals | Kept |
+| Faults cost only time | Service and all copies within 120 s; no failed assertion | 89 recoveries | Kept |
+| A snapshot is one instant, and never changes | It has each write that was acknowledged before the latest one of its cut started. Clones and reverts start from its contents. | 10,024 reads; 10 reverts | Kept |
+| Schedules | No name returns, and a deleted snapshot has three newer ones | 330 listings; 84 deletions | Kept |
+| Backups | A chain verifies, a copy with one flipped bit does not, and a restore is a valid snapshot | 19 backups; 17 restores | Kept |
+| Imports | Ordered writes of 256 KiB to a new volume complete, and read back | 15 | Kept |
+| Rename and recreation | Refused with a client. No earlier export name opens, and the new volume reads zeros. | 5 renames | Kept |
+| An emergency is a lease | No node runs for three hold times after the deadline, although both controllers restart | 2 | Kept |
+| `accept-loss` | Before it, reads fail or are current. After it, they return some earlier write, and the kept snapshots are exact. | 8 volumes | Kept |
+| Rebalancing | The added rack ends with no more free space than the others plus one server | 3 | Kept |
+| The reserve fits the repair of a server | The fullest server that `status` calls repairable is destroyed without a spare | 3 | Kept for those, but [some servers are not repairable](bugs/open/repair-reserve-is-unusable.md) |
+| Data of `135e439`, `d4f34c0` and `b278678` opens whole | `tests/upgrade/`, and the two upgrades | 11 tests | Kept |
+
+The earlier harness ran 10 schedules on 16 nodes, with 290,624 answered requests and no violation. Its 933 faults and commands add 34 clock
+jumps, 18 corruptions of sectors, 23 erasures or rollbacks of an etcd member and one restore, and it checks block status and dirty bitmaps.
+
+All 81 selected reproductions of bugs of `d4f34c0` pass. Ten needed a second run: seven lacked `etcdctl`, two exceeded a timeout that I had cut to a third, and I stopped one for its disk space.
+Seven others were not run: four need a guest, one a thin pool, one an overlay of `/etc`, and one a build of `135e439`.
+
+**The checker can fail.** `tests/faults/test_history.py` gives it twelve wrong histories, each beside a valid twin, and corrupts a read of a real run.
+The observations of an operator, such as P3, have no such control, and no mutated binary was run.
+
+**Fixed.** After every increase of a replica count, `status` said that the volume waited for free space, and the event said that a disk was lost.
+
+### Wrong alarms
+
+13 earlier runs, with 336,981 successful replies and no violation of P1, P2 or P4, are not counted above. Two of the 29 also ended early.
+
+| Alarm | Cause | Correction |
+| --- | --- | --- |
+| P3, 8 times in 4 earlier runs | The check used `/v1/volumes/NAME/runs`, which has the desired placement. Each volume was migrating. Its actual homes were not recorded, so that cause is inferred. | It reads the readable homes from etcd. Three of the four seeds were repeated, and passed. |
+| The reserve, once | The check required `unrepairable_nodes` to be empty. That is the open bug. | The strict form is a test that is expected to fail. |
+| Copies did not return, once | They had. The harness waited to see a damaged node running, but the policy had powered it off after its boot. | A later boot and `off` count too. The seed then passed. |
+| No URI, once | The first volume was created before a gateway had started. | The run waits for both. The seed then passed. |
+
+### Not checked
+
+- TLS, the Cinder driver, kernel exports, SCSI disks, the measured delays, and more than 32 nodes or about 15 volumes.
+- Two machines that are damaged at once, except for a rack and for `accept-loss`.
+- A loss of the host's page cache. A power cut is the node's own tearing of its unsynced writes.
+- P3 for a `standard` volume under a cap, and for a power-off that ends between two samples of `status`, which are at least 0.5 s apart.
+- The bound on the count of partners. After repairs and with three replicas, a server shared runs with up to 21 others.
+
+A seed fixes the settings, but not the timing, so a repetition is another execution.
+
+## Promises at `b5c9eba5`
+
+The remaining sections describe this earlier check. It found that one mutation had become nearly ineffective.
 
 | Promise | What the clients' record shows |
 | --- | --- |
