@@ -3,12 +3,15 @@
 # simulation reports a broken promise. A crash or a timeout alone does not count. A patch
 # with a line "Caught by the unit tests of: MODULE" must fail one of those tests instead, and one
 # with a line "Caught by the checker: NAME" must cause that violation.
-# Usage: run.sh [SEED_COUNT] [JOB_COUNT]
+# Usage: run.sh [MAX_SEED_COUNT [JOB_COUNT [tests/mutations/NAME.patch...]]]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 seed_count=${1:-3000}
 job_count=${2:-$(nproc)}
+patches=("${@:3}")
+[[ ${#patches[@]} -gt 0 ]] || patches=(tests/mutations/*.patch)
+batch_size=100
 work_directory=$(mktemp --directory)
 trap 'rm -rf "$work_directory"' EXIT
 
@@ -24,10 +27,12 @@ build_target() {
 expect_broken_promise() {
   local pattern="^seed [0-9]*: \(${1:-P[1-4]\|cap}\)"
   build_target spindown
-  build/develop/spindown simulate-faults --count "$seed_count" --jobs "$job_count" \
-    >/dev/null 2>violations.txt || true
-  echo "a promise is broken in $(grep --count "$pattern" violations.txt) of $seed_count seeds"
-  grep --max-count=1 "$pattern" violations.txt
+  for ((first_seed = 1; first_seed <= seed_count; first_seed += batch_size)); do
+    build/develop/spindown simulate-faults --seed "$first_seed" --count "$batch_size" \
+      --jobs "$job_count" >/dev/null 2>violations.txt || true
+    grep --max-count=1 "$pattern" violations.txt && return
+  done
+  return 1
 }
 
 expect_failed_unit_test() {
@@ -38,7 +43,7 @@ expect_failed_unit_test() {
 }
 
 missed_patches=()
-for patch in tests/mutations/*.patch; do
+for patch in "${patches[@]}"; do
   echo "== $(basename "$patch" .patch)"
   module=$(sed --quiet 's/^Caught by the unit tests of: //p' "$patch")
   checker=$(sed --quiet 's/^Caught by the checker: //p' "$patch")
