@@ -185,8 +185,8 @@ Result<> SetVolumeClass(const VolumeOptions& options) {
 }
 
 Result<> SetReplicaCount(const VolumeOptions& options) {
-  return options.CallAndPrint(
-      {"PATCH", GetVolumeTarget(options.name), {{"replicas", options.replica_count}}}, PrintVolume);
+  return options.CallAndPrint(MakeReplicaChangeRequest(options.name, options.replica_count),
+                              PrintVolume);
 }
 
 Result<> SetVolumeLimit(const VolumeOptions& options) {

@@ -56,6 +56,10 @@ ApiRequest MakeClassChangeRequest(const std::string& volume_name, const std::str
   return {"PATCH", GetVolumeTarget(volume_name), {{"class", volume_class}}};
 }
 
+ApiRequest MakeReplicaChangeRequest(const std::string& volume_name, uint32_t replica_count) {
+  return {"PATCH", GetVolumeTarget(volume_name), {{"replicas", replica_count}}};
+}
+
 ApiRequest MakeLimitRequest(const std::string& volume_name, std::optional<uint64_t> iops,
                             std::optional<uint64_t> bandwidth) {
   ApiJson body = ApiJson::object();

@@ -27,6 +27,7 @@ ApiRequest MakeVolumeCreationRequest(const std::string& volume_name, uint64_t si
 ApiRequest MakeVolumeDeletionRequest(const std::string& volume_name, bool is_forced);
 ApiRequest MakeResizeRequest(const std::string& volume_name, uint64_t size);
 ApiRequest MakeClassChangeRequest(const std::string& volume_name, const std::string& volume_class);
+ApiRequest MakeReplicaChangeRequest(const std::string& volume_name, uint32_t replica_count);
 // An unset limit stays as it is.
 ApiRequest MakeLimitRequest(const std::string& volume_name, std::optional<uint64_t> iops,
                             std::optional<uint64_t> bandwidth);

@@ -80,9 +80,9 @@ void DurabilityChecker::CheckLogsAreUnneeded(NodeId node) {
 }
 
 void DurabilityChecker::CheckFullyReclaimed() {
+  const std::vector<VolumeRecord> volumes = context_.ListMetadata<VolumeRecord>();
   for (const Sector* sector : LocateCopies()) {
-    const uint32_t replica_count = context_.scenario.volumes[sector->volume_index].replica_count;
-    if (sector->home_nodes.count() >= replica_count) continue;
+    if (sector->home_nodes.count() >= volumes[sector->volume_index].replica_count) continue;
     return ReportSector(*sector, "convergence: a home lacks an acknowledged write after reclaim");
   }
 }

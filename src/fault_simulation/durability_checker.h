@@ -41,7 +41,7 @@ class DurabilityChecker {
   void CheckReportedCopies(const ReportedCopies& reported);
 
  private:
-  using NodeSet = std::bitset<32>;
+  using NodeSet = std::bitset<64>;
 
   // A write that may be the latest one of a sector.
   struct Candidate {

@@ -133,6 +133,17 @@ class FaultSimulation {
   Task<> CreateVolumes() {
     const Result<> created = co_await context_.cluster.CreateVolumes(context_.scenario.volumes);
     if (!created) context_.ReportViolation("cannot create a volume: {}", created.error().message);
+    if (HasServerWithSeveralPartners()) context_.world.probes().RecordHit("scenario.partners");
+  }
+
+  bool HasServerWithSeveralPartners() {
+    std::map<NodeId, std::set<NodeId>> partners;
+    for (const VolumeRecord& volume : context_.ListMetadata<VolumeRecord>()) {
+      for (const RunPlacement& run : volume.runs) {
+        partners[run.disks[0].node].insert(run.disks[1].node);
+      }
+    }
+    return std::ranges::any_of(partners, [](const auto& entry) { return entry.second.size() > 1; });
   }
 
   Task<> InjectFaults() {

@@ -24,6 +24,7 @@ class FullClusterSimulation {
     TaskScope faults;
     faults.Spawn(RestartProcesses());
     co_await FillVolumes(kVolumeCount);
+    if (has_refused_write_) context_.world.probes().RecordHit("scenario.full_cluster");
     are_faults_stopped_ = true;
     co_await faults.Join();
     co_await ReclaimAndVerify();
@@ -137,6 +138,7 @@ class FullClusterSimulation {
         context_.ReportViolation("P4: a write of {}+{} to {} failed: {}", range.offset,
                                  range.length, volume.record.name, written.error().message);
       }
+      has_refused_write_ = true;
       co_return false;
     }
     volume.sectors.erase(volume.sectors.lower_bound(range.offset),
@@ -187,6 +189,7 @@ class FullClusterSimulation {
   WriteValue last_value_ = kZeroValue;
   int fault_count_ = 0;
   bool are_faults_stopped_ = false;
+  bool has_refused_write_ = false;
 };
 
 }  // namespace

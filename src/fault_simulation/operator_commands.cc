@@ -51,6 +51,13 @@ Task<> SetVolumeClass(SimulationContext& context) {
   return SendRequest(context, MakeClassChangeRequest(DrawVolume(context).name, volume_class));
 }
 
+// A third replica needs a fourth node for the repair of the damaged machine.
+Task<> SetReplicaCount(SimulationContext& context) {
+  const bool allows_three = context.scenario.cluster.node_count > 3;
+  const uint32_t count = allows_three ? DrawChoice(context.random, {2U, 3U}) : 2;
+  return SendRequest(context, MakeReplicaChangeRequest(DrawVolume(context).name, count));
+}
+
 Task<> SetLimits(SimulationContext& context) {
   const auto iops = DrawChoice<uint64_t>(context.random, {0, 100, 1000});
   const auto bandwidth = DrawChoice<uint64_t>(context.random, {0, kMiB});
@@ -117,7 +124,7 @@ Task<> AcceptLoss(SimulationContext& context) {
 Task<> Quiesce(SimulationContext& context) { return SendRequest(context, MakeQuiesceRequest()); }
 
 Task<> AddNode(SimulationContext& context) {
-  if (context.cluster.servers().size() < kMaxServerCount) context.cluster.AddServer();
+  if (context.MayAddServer()) context.cluster.AddServer();
   co_return;
 }
 
@@ -149,6 +156,7 @@ constexpr auto kCommandTypes = std::to_array<CommandType>({
     {"operator.sleep_or_wake", SetVolumeSleeping, 0.5},
     {"operator.resize", ResizeVolume, 0.2},
     {"operator.set_class", SetVolumeClass, 0.1},
+    {"operator.set_replicas", SetReplicaCount, 0.2},
     {"operator.set_limit", SetLimits, 0.1},
     {"operator.grant_or_revoke", GrantOrRevokeAccess, 0.05},
     {"operator.query", QueryCluster, 0.1},

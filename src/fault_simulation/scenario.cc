@@ -11,6 +11,10 @@ constexpr uint64_t kHomeRegionSize = 8 * kMiB;
 constexpr double kSnapshotProbability = 0.25;
 constexpr double kThinProbability = 0.25;
 constexpr double kStandardBmcProbability = 0.125;
+// A server has several partners only in a larger cluster, and only for data that fills a part of
+// a disk.
+constexpr double kSeveralPartnersProbability = 0.04;
+constexpr uint64_t kSmallHomeRegionSize = kMiB;
 
 Config DrawConfig(Random& random) {
   Config config;
@@ -94,6 +98,12 @@ Scenario DrawScenario(Random& random) {
   }
   // Separate sequences, so that these do not change the other draws of a seed.
   scenario.cluster.config.disk.has_slot_power_control = Random(Random(random)()).DrawBernoulli(0.3);
+  if (Random size_random(Random(random)() + 44);
+      size_random.DrawBernoulli(kSeveralPartnersProbability)) {
+    scenario.cluster.node_count = DrawChoice(size_random, {16U, 24U});
+    scenario.cluster.config.disk.capacity -= kHomeRegionSize - kSmallHomeRegionSize;
+    scenario.volumes.front().size = 512 * kKiB;
+  }
   scenario.cluster.racks = DrawRacks(Random(~Random(random)()), scenario.cluster.node_count);
   Random memory_random(Random(random)() + 1);
   scenario.cluster.config.node.memory_size =

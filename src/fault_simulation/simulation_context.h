@@ -13,9 +13,6 @@
 
 namespace spindown::fault_simulation {
 
-// Operator commands add no server beyond this count.
-inline constexpr size_t kMaxServerCount = 10;
-
 // Of the commands that cancel the evacuation of one StorageUnit.
 struct CancellationCounts {
   uint32_t started_count = 0;
@@ -50,6 +47,10 @@ struct SimulationContext {
   explicit SimulationContext(uint64_t seed) : world(seed) {}
 
   Duration GetElapsedTime() const { return clock.GetTime().time_since_epoch(); }
+  // Bounds the servers that the operator's commands add.
+  bool MayAddServer() {
+    return cluster.servers().size() < std::max(10U, scenario.cluster.node_count + 2);
+  }
   SimulatedServer& DrawServer() {
     return cluster.servers()[random.DrawBelow(cluster.servers().size())];
   }
