@@ -32,7 +32,14 @@ void CapChecker::CheckCap(const PowerCap& cap, Revision revision) {
     cap_revision_ = revision;
     external_boot_count_ = sample.external_boot_count;
     is_met_ = false;
+    has_leader_cap_ = false;
     disturbance_time_ = now;
+  }
+  if (const Leader* const leader = context_.cluster.FindLeader()) {
+    const uint64_t started_count = leader->planner().started_plan_count();
+    const bool had_cap = std::exchange(has_leader_cap_, leader->observation().cap == cap);
+    // The count restarts in each term.
+    if (!had_cap || started_count < outdated_plan_count_) outdated_plan_count_ = started_count;
   }
   const bool is_within_cap = cap.Allows(sample.machine_count, sample.watts);
   if (is_met_ && !is_within_cap) {
@@ -64,10 +71,13 @@ CapChecker::PowerSample CapChecker::MeasurePower() {
   return sample;
 }
 
+bool CapChecker::HasPlannedFor(const Leader& leader, const PowerCap& cap) const {
+  return leader.observation().cap == cap && leader.planner().plan_count() > outdated_plan_count_;
+}
+
 bool CapChecker::IsPlanExecuted(const PowerCap& cap) {
   const Leader* const leader = context_.cluster.FindLeader();
-  if (leader == nullptr || leader->observation().cap != cap ||
-      !leader->plan().cap_obstacle.empty()) {
+  if (leader == nullptr || !HasPlannedFor(*leader, cap) || !leader->plan().cap_obstacle.empty()) {
     return false;
   }
   return std::ranges::all_of(context_.cluster.servers(), [&](SimulatedServer& server) {

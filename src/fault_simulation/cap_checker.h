@@ -21,6 +21,8 @@ class CapChecker {
   Task<> SampleCluster();
   void CheckCap(const PowerCap& cap, Revision revision);
   PowerSample MeasurePower();
+  // False while the latest plan may have started before the leader knew `cap`.
+  bool HasPlannedFor(const Leader& leader, const PowerCap& cap) const;
   // True if the leader's plan fits `cap`, and it knows that exactly those servers are powered.
   bool IsPlanExecuted(const PowerCap& cap);
 
@@ -28,6 +30,8 @@ class CapChecker {
   Revision cap_revision_ = 0;
   TimePoint disturbance_time_;  // Of the last change of the cap or external boot.
   uint64_t external_boot_count_ = 0;
+  bool has_leader_cap_ = false;
+  uint64_t outdated_plan_count_ = 0;
   bool is_met_ = false;
   TaskScope tasks_;
 };
