@@ -294,6 +294,7 @@ Task<> ClientWorkload::SendRequest(const Client& client, SessionRequest request)
   if (is_write) {
     durability_.RecordWriteStart(history_[index]);
     fences_.RecordWriteStart(history_[index], session.fence_token);
+    write_order_.RecordWriteStart(index, client.session, request);
   }
 
   const Result<SessionRequest::Response> response =
@@ -311,6 +312,7 @@ Task<> ClientWorkload::SendRequest(const Client& client, SessionRequest request)
   }
   if (!is_write) co_return;
   durability_.RecordWriteEnd(history_[index]);
+  write_order_.RecordWriteEnd(index, response.has_value());
   if (response) fences_.CheckAcknowledgement(history_[index], session.fence_token);
   if (response && random_.DrawBernoulli(kDurabilityCheckProbability)) durability_.CheckTwoCopies();
 }
@@ -326,6 +328,7 @@ void ClientWorkload::RecordResponse(size_t history_index, const SessionRequest& 
       context_.ReportViolation("P2: a read of {} bytes returned {} bytes", request.range.length,
                                response.data.size());
     }
+    write_order_.CheckRead(operation);
     std::ranges::move(fences_.ListImpliedReads(operation), std::back_inserter(history_));
     return;
   }

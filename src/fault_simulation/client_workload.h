@@ -8,6 +8,7 @@
 #include "fault_simulation/fence_checker.h"
 #include "fault_simulation/gateway_host.h"
 #include "fault_simulation/simulation_context.h"
+#include "fault_simulation/write_order_checker.h"
 
 namespace spindown::fault_simulation {
 
@@ -73,6 +74,7 @@ class ClientWorkload {
   std::vector<size_t> writer_gateway_indexes_;                    // For each volume.
   std::vector<std::shared_ptr<Session>> latest_writer_sessions_;  // For each volume.
   FenceChecker fences_{context_};
+  WriteOrderChecker write_order_{context_};
   std::vector<HistoryOperation> history_;
   WriteValue last_value_ = kZeroValue;
   WaitQueue burst_triggered_;
