@@ -98,10 +98,10 @@ Scenario DrawScenario(Random& random) {
   }
   // Separate sequences, so that these do not change the other draws of a seed.
   scenario.cluster.config.disk.has_slot_power_control = Random(Random(random)()).DrawBernoulli(0.3);
-  if (Random size_random(Random(random)() + 44);
-      size_random.DrawBernoulli(kSeveralPartnersProbability)) {
+  Random size_random(Random(random)() + 44);
+  const bool has_several_partners = size_random.DrawBernoulli(kSeveralPartnersProbability);
+  if (has_several_partners) {
     scenario.cluster.node_count = DrawChoice(size_random, {16U, 24U});
-    scenario.cluster.config.disk.capacity -= kHomeRegionSize - kSmallHomeRegionSize;
     scenario.volumes.front().size = 512 * kKiB;
   }
   scenario.cluster.racks = DrawRacks(Random(~Random(random)()), scenario.cluster.node_count);
@@ -117,6 +117,9 @@ Scenario DrawScenario(Random& random) {
   }
   if (Random(Random(random)() + 45).DrawBernoulli(kThinProbability)) {
     scenario.cluster.config.policy.overcommit_ratio = 3;
+  } else if (has_several_partners) {
+    // Thin volumes would fill such disks, and rightly refuse writes.
+    scenario.cluster.config.disk.capacity -= kHomeRegionSize - kSmallHomeRegionSize;
   }
   // Without room for their stores, writes would rightly be refused for good.
   if (scenario.has_snapshots) scenario.cluster.config.disk.capacity += 3 * kHomeRegionSize;
