@@ -42,6 +42,7 @@ REFERENCE_SIZES = {
 CONCURRENT_CALL_COUNT = 128
 SCRAPE_INTERVAL_SECONDS = 30
 SHED_PERCENT = 30
+MAX_SNAPSHOT_COUNT = 15_000
 RECOVERY_TIMEOUT_SECONDS = 600
 STATUS_TARGET = "/v1/status?volume_limit=40"  # As in `spindown status`.
 LEADER_LOOKUP_SECONDS = 3  # Every control host finds the leader before its kill.
@@ -81,7 +82,7 @@ def parse_arguments() -> argparse.Namespace:
         "leader-loss": "the leader is killed",
         "shed": f"{SHED_PERCENT}%% of the servers are shed",
         "restore": "the shed ends",
-        "snapshot": "each volume gets a snapshot",
+        "snapshot": f"up to {MAX_SNAPSHOT_COUNT} volumes get a snapshot",
     }.items():
         load.add_argument(f"--{name}-minute", type=float, help=description)
     options = parser.parse_args()
@@ -225,24 +226,27 @@ class OfficePeak:
                 self._append_record({"second": second, "metrics": "\n".join(totals)})
             self._run_phase("Status", partial(self._api.fetch_text, "GET"), [STATUS_TARGET])
 
-    def _wait_until_volumes_serve(self, failed_node_count: int) -> None:
+    def _wait_until_volumes_serve(self, lost_host: str | None) -> None:
         def are_volumes_serving() -> bool:
             with suppress(OSError):
                 status = self._api.send_request("GET", f"{STATUS_TARGET}&cached=true")
-                node_states = [node["power_state"] for node in status["nodes"]]
-                is_detected = node_states.count("failed") >= failed_node_count
+                is_detected = not any(
+                    node["power_state"] == "on" and node["address"].startswith(f"{lost_host}:")
+                    for node in status["nodes"]
+                )
                 return is_detected and not status["volume_summary"]["state_counts"]["recovering"]
             return False
 
-        wait_until(are_volumes_serving, "every volume serves", RECOVERY_TIMEOUT_SECONDS, 0.1)
+        poll_seconds = 0.1 if lost_host else 1
+        wait_until(
+            are_volumes_serving, "every volume serves", RECOVERY_TIMEOUT_SECONDS, poll_seconds
+        )
 
     def _measure_cold_start(self) -> None:
-        self._run_phase("Cold start", self._wait_until_volumes_serve, [0])
+        self._run_phase("Cold start", self._wait_until_volumes_serve, [None])
 
     def _measure_node_failover(self) -> None:
-        self._run_phase(
-            "Node failover", self._wait_until_volumes_serve, [self._options.nodes_per_host]
-        )
+        self._run_phase("Node failover", self._wait_until_volumes_serve, self._options.hosts[-1:])
 
     def _stop_host(self) -> None:
         self._host.signal_servers(signal.SIGSTOP)
@@ -285,7 +289,8 @@ class OfficePeak:
         self._run_phase("Restore", partial(self._api.send_request, "DELETE"), ["/v1/power/cap"])
 
     def _create_snapshots(self) -> None:
-        bodies = [{"snapshots": [f"{volume['name']}@peak"]} for volume in self._list_volumes()]
+        volumes = self._list_volumes()[:MAX_SNAPSHOT_COUNT]
+        bodies = [{"snapshots": [f"{volume['name']}@peak"]} for volume in volumes]
         self._run_phase(
             "Snapshot", partial(self._api.send_request, "POST", "/v1/snapshots"), bodies
         )
