@@ -94,7 +94,7 @@ These are open.
 | Check | What was wrong | Replacement |
 | --- | --- | --- |
 | A hard cap holds once it is met | A plan takes up to 300 ms. The checker took one that had started before the cap for the cap's plan (seeds 140001638 and 140008415 of `5d23f3b`). A trace showed that the first plan with the cap powered a server off. | It waits for a plan that has started since the leader knew the cap, as `power cap` does. |
-| At most 16 open streams | A bulk writer has up to 16 directed pairs, beside 3 earlier ones and a fallback. Only the new clusters of 16 and 24 servers have that many logs. | 20, the bound of the product |
+| At most 16 open streams | The new clusters of 16 and 24 servers have logs for a volume's 12 groups of up to four pairs. A first guess of 20, from the pairs of a bulk writer, was wrong. | Still 16 with up to 8 servers; in the new clusters 52, the bound of the product |
 
 New in the seeds: several partners (4%), `volume set-replicas`, a probe that requires full clusters to refuse a write, and a checker for the order of overlapping
 writes. That checker catches `accept-successor-early` in 56 of 200 seeds, and `resend-replaced-sectors`, which only a unit test had caught, in 10.
