@@ -217,3 +217,26 @@ The same 53 machines, with the code of the third run plus thin volumes and wide 
 
 1. Do the three changes after the first run of this size remove its failovers without a fault, its stalled shed and its slow leader failover?
 2. Which thread is busy in the phases that still miss their targets, the first snapshots and the cold start included?
+
+No request failed, no read was stale, and no volume failed over before the faults. 355 servers were off by the second minute of the load.
+
+| | First run | Second run | Target | What was busy, or what waited |
+| --- | --- | --- | --- | --- |
+| Creations/s | 187 | 323 | 100 | The leader's thread |
+| All clients attach and write, s | 32 | 21 | 200 | |
+| Failovers without a fault, before the shed | 3,531 | 0 | 0 | |
+| Leader failover, s | 50 | 12.4 | 10 | The load of the volumes took 6.0 s, and the planner's 1.7 s |
+| Shed | Not met | Not met after 114 s, with 4,276 failovers | 30 s; 0 | See below |
+| `status`, s | 1.5 to 7 | 0.5 to 3.3, and up to 9 in the shed | 0.5 | A visit of every volume, on the leader's thread |
+| The leader; etcd | 1.1 cores and 2.3 GiB; 2.7 to 6 cores | 0.9 cores and 2.2 GiB; 5.2 cores | 1, 1 GiB; 2 | |
+
+From 15 s before the shed until its end, other tenants took 4 to 5 of the 8 cores of the leader's host, and the leader's thread was near saturation anyway. Its loop stalled for up to 8 s,
+the nodes' TLS handshakes timed out, and 29 of them were marked failed. The benchmark added to that load: it polled `status` twice a second until the end, because it waited
+for the failure of 20 nodes of which 8 were off. So this run measured no failover time, and it had no cold start. The first guess, a quadratic scan in the power-offs, was wrong.
+
+## Fourth run with 30,000 volumes
+
+The questions, none of which one host can answer:
+
+1. Do the smaller and faster leader, the rarer changes of log groups and the earlier failovers bring the five remaining control figures within their targets?
+2. What do the gateways' restricted certificates and etcd's proxies cost with 99 gateways?
