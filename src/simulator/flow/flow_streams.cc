@@ -17,13 +17,12 @@ constexpr Duration kMaxSliceDuration = 5min;
 
 bool FlowStreams::Reconcile(std::span<const LogPair> pairs, Epoch epoch) {
   bool has_changed = false;
-  for (Stream& stream : streams_) stream.rank = pairs.size();
+  for (Stream& stream : GetOpenStreams()) stream.rank = pairs.size();
   bool has_replacement = false;
   for (size_t rank = 0; rank < pairs.size(); ++rank) {
     const LogPair& pair = pairs[rank];
-    auto stream = std::ranges::find_if(streams_, [&](const Stream& other) {
-      return other.is_open() && other.record.IsOnPair(pair);
-    });
+    auto stream = std::find_if(streams_.end() - open_count_, streams_.end(),
+        [&](const Stream& other) { return other.record.IsOnPair(pair); });
     if (stream == streams_.end()) {
       Stream opened{.disks = {&context_->GetDisk(pair[0]), &context_->GetDisk(pair[1])}};
       if (opened.NeedsEvacuation()) continue;
@@ -32,6 +31,7 @@ bool FlowStreams::Reconcile(std::span<const LogPair> pairs, Epoch epoch) {
                        .members = {StreamMember{pair[0], opened.disks[0]->boot_id()},
                                    StreamMember{pair[1], opened.disks[1]->boot_id()}}};
       stream = streams_.insert(streams_.end(), std::move(opened));
+      ++open_count_;
       has_changed = true;
     }
     stream->rank = rank;
@@ -40,12 +40,16 @@ bool FlowStreams::Reconcile(std::span<const LogPair> pairs, Epoch epoch) {
     });
     has_replacement |= !stream->NeedsEvacuation() && !awaits_spin_up;
   }
-  for (Stream& stream : streams_) {
-    if (!has_replacement || !stream.is_open()) continue;
-    if (stream.rank < pairs.size() && !stream.NeedsEvacuation()) continue;
-    stream.record.end_index = 1;
-    has_changed = true;
+  const auto should_seal = [&](const Stream& stream) {
+    return stream.rank == pairs.size() || stream.NeedsEvacuation();
+  };
+  if (has_replacement && std::ranges::any_of(GetOpenStreams(), should_seal)) {
+    const std::span<Stream> streams = GetOpenStreams();
+    open_count_ = std::ranges::stable_partition(streams, should_seal).size();
+    for (Stream& stream : streams.first(streams.size() - open_count_)) stream.record.end_index = 1;
+    has_changed = may_have_obsolete_streams_ = true;
   }
+  if (!std::exchange(may_have_obsolete_streams_, false)) return has_changed;
   const auto is_obsolete = [](const Stream& stream) {
     return !stream.is_open() && stream.slices.empty();
   };
@@ -64,7 +68,7 @@ FlowStreams::Stream* FlowStreams::SelectTarget() {
     return std::tuple(stream.GetFillFraction() >= kThrottleThreshold, !stream.IsSpinning(),
                       stream.NeedsEvacuation(), stream.ExceedsReplacementFill(), stream.rank);
   };
-  auto open_streams = streams_ | std::views::filter(&Stream::is_open);
+  const std::span<Stream> open_streams = GetOpenStreams();
   const auto target = std::ranges::min_element(open_streams, {}, get_cost);
   return target == open_streams.end() ? nullptr : &*target;
 }
@@ -81,6 +85,7 @@ void FlowStreams::AddSlice(Stream& stream, Slice slice, LoadTally& tally) {
   if (last == nullptr || slice.start_time < last->start_time ||
       slice.end_time - last->start_time > kMaxSliceDuration) {
     stream.slices.push_back(slice);
+    stream.UpdateStartPositions();
     return;
   }
   last->end_time = std::max(last->end_time, slice.end_time);
@@ -115,6 +120,8 @@ void FlowStreams::Truncate(TimePoint oldest_pending_time) {
   if (std::exchange(truncated_time_, time) == time) return;
   for (Stream& stream : streams_) {
     std::erase_if(stream.slices, [&](const Slice& slice) { return slice.end_time < time; });
+    stream.UpdateStartPositions();
+    may_have_obsolete_streams_ |= !stream.is_open() && stream.slices.empty();
     stream.record_count = stream.size = 0;
     for (const Slice& slice : stream.slices) {
       stream.record_count += slice.record_count;
@@ -145,7 +152,11 @@ double FlowStreams::RelogSlice(Stream& source, Stream& target, double live_share
   source.size -= share * slice.size;
   slice.record_count *= 1 - share;
   slice.size *= 1 - share;
-  if (share == 1) source.slices.erase(source.slices.begin());
+  if (share == 1) {
+    source.slices.erase(source.slices.begin());
+    source.UpdateStartPositions();
+    may_have_obsolete_streams_ = true;
+  }
   return share * live_size;
 }
 
@@ -217,14 +228,14 @@ void FlowStreams::ReportLiveRecords(LoadTally& tally) {
     for (size_t member = 0; member < stream.disks.size(); ++member) {
       tally.GetLoad(*stream.disks[member])
           .AddLiveRecords(context_->model, stream.record_count, stream.size,
-                          stream.slices.front().positions[member], stream.end_positions[member]);
+                          stream.start_positions[member], stream.end_positions[member]);
     }
   }
 }
 
 bool FlowStreams::AreLogsFull() const {
-  return !streams_.empty() && std::ranges::none_of(streams_, [](const Stream& stream) {
-    return stream.is_open() && stream.GetFillFraction() < kThrottleThreshold;
+  return !streams_.empty() && std::ranges::none_of(GetOpenStreams(), [](const Stream& stream) {
+    return stream.GetFillFraction() < kThrottleThreshold;
   });
 }
 

@@ -78,10 +78,14 @@ class FlowStreams {
     std::vector<Slice> slices;  // In the order of their positions.
     double record_count = 0;
     double size = 0;
+    std::array<double, 2> start_positions{};  // Of the first slice, which is rarely in the cache.
     std::array<double, 2> end_positions{};
     bool has_new_slice = false;  // Since the update of `end_positions`.
     bool should_relog = false;
 
+    void UpdateStartPositions() {
+      if (!slices.empty()) start_positions = slices.front().positions;
+    }
     bool is_open() const { return !record.end_index; }
     bool NeedsEvacuation() const {
       return !disks[0]->AllowsLogRecords() || !disks[1]->AllowsLogRecords();
@@ -105,6 +109,10 @@ class FlowStreams {
     }
   };
 
+  std::span<Stream> GetOpenStreams() { return std::span(streams_).last(open_count_); }
+  std::span<const Stream> GetOpenStreams() const {
+    return std::span(streams_).last(open_count_);
+  }
   // Returns null without an open stream.
   Stream* SelectTarget();
   void AppendToStream(Stream& stream, double record_count, double size, LoadTally& tally) const;
@@ -116,7 +124,9 @@ class FlowStreams {
                    LoadTally& tally);
 
   FlowContext* context_;
-  std::vector<Stream> streams_;
+  std::vector<Stream> streams_;  // The open ones come last.
+  size_t open_count_ = 0;
+  bool may_have_obsolete_streams_ = false;
   StreamId next_stream_id_ = 1;
   TimePoint truncated_time_;
   bool has_planned_relogs_ = false;
