@@ -65,6 +65,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [Where a provider's week spends its energy](provider-energy.md)
 - [Tiers of disks and servers](tiered-placement.md)
 - [Idle servers, and the start/stop budget](idle-servers.md)
+- [A provider's week on 600 servers](full-size-week.md)
 - [A stall allowance for each volume](volume-allowance.md)
 - [Which slow reads may activate a second home](slow-reads-and-second-homes.md)
 - [The adaptive policy](power-policy.md)

@@ -13,6 +13,9 @@
 namespace spindown {
 namespace {
 
+// A plan that stalls again and again would keep the servers of the other homes powered all night.
+constexpr int kStallBackoffFactor = 8;
+
 // Consecutive IDs often alternate between first and later homes, so a cell takes them by a hash.
 size_t GetCellIndex(NodeId node, size_t cell_count) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
@@ -75,6 +78,35 @@ std::string_view DescribeMove(Tier tier) {
     case Tier::kCold:
       return "it joins the data that is rarely read";
   }
+}
+
+// Disks exchange their runs through their headroom, and stall without it. If that of `nodes` is
+// incomplete, returns a server of their cell that has no homes; see journal/full-size-week.md.
+std::optional<NodeId> FindSpareNode(const ClusterModel& model, const SpaceMap& space,
+                                    std::span<const NodeId> nodes,
+                                    ClusterModel::NodePredicate is_in_cell) {
+  double free_size = 0;
+  double disk_count = 0;
+  for (const NodeId id : nodes) {
+    for (const DiskModel& disk : model.nodes[id].disks) {
+      if (!space.AcceptsHomes(disk.id)) continue;
+      free_size += static_cast<double>(space.GetFreeSize(disk.id));
+      disk_count += 1;
+    }
+  }
+  if (free_size >= disk_count * static_cast<double>(space.max_run_size())) {
+    return std::nullopt;
+  }
+  std::optional<NodeId> spare;
+  for (const NodeModel& node : model.nodes) {
+    if (!is_in_cell(node) || node.disks.empty() || node.has_homes() || node.is_avoided ||
+        !CanJoinMigrationBatch(model, node.disks.front().id)) {
+      continue;
+    }
+    if (node.is_running()) return node.id;
+    if (!spare) spare = node.id;
+  }
+  return spare;
 }
 
 // Copies delay the reads of their disks.
@@ -142,6 +174,9 @@ class ConsolidationPlanner::TransferStarter {
 
   // Removes the runs that start, and those that can no longer move, from `queued`.
   void StartRuns(Transfer& queued) {
+    if (!model_.nodes[queued.target.node].is_running()) {
+      AddToMigrationBatch(model_, {&queued.target, 1});
+    }
     if (!HasBandwidth(queued)) return;
     if (!model_.volumes.contains(queued.volume)) {
       queued.run_indexes.clear();
@@ -216,19 +251,27 @@ void ConsolidationPlanner::PlanDueCell(ClusterModel& model, const SpaceMap& spac
   if (cells_.size() != cell_count) cells_.assign(cell_count, {});
   const auto get_due_time = [](const Cell& cell) {
     if (!cell.progress_time) return TimePoint::min();
-    return *cell.progress_time + (cell.queue.empty() ? kParameters.migration.plan_interval
-                                                     : kParameters.migration.stall_timeout);
+    if (cell.queue.empty()) return *cell.progress_time + kParameters.migration.plan_interval;
+    return *cell.progress_time + cell.stall_timeout;
   };
   const auto cell = std::ranges::min_element(cells_, {}, get_due_time);
   if (model.time < get_due_time(*cell)) return;
+  const auto is_in_cell = [&](const NodeModel& node) {
+    return &cells_[GetCellIndex(node.id, cell_count)] == &*cell;
+  };
   std::vector<NodeId> nodes;
   for (const NodeModel& node : model.nodes) {
-    if (CanMoveHomes(node) && model.HasLastHomes(node) &&
-        &cells_[GetCellIndex(node.id, cell_count)] == &*cell) {
+    if (CanMoveHomes(node) && model.HasLastHomes(node) && is_in_cell(node)) {
       nodes.push_back(node.id);
     }
   }
-  *cell = {model.time, PlanTransfers(model, space, nodes, /*is_continued=*/!cell->queue.empty())};
+  if (const auto spare = FindSpareNode(model, space, nodes, is_in_cell)) nodes.push_back(*spare);
+  const bool is_continued = !cell->queue.empty();
+  *cell = {.progress_time = model.time,
+           .stall_timeout = is_continued ? std::min(kStallBackoffFactor * cell->stall_timeout,
+                                                    kParameters.migration.horizon)
+                                         : kParameters.migration.stall_timeout,
+           .queue = PlanTransfers(model, space, nodes, is_continued)};
 }
 
 std::vector<ConsolidationPlanner::Transfer> ConsolidationPlanner::PlanTransfers(

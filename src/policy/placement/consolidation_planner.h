@@ -31,6 +31,7 @@ class ConsolidationPlanner {
   class TransferStarter;
   struct Cell {
     std::optional<TimePoint> progress_time;  // Of the plan, or of the start of its last move.
+    Duration stall_timeout{};
     std::vector<Transfer> queue;
   };
 

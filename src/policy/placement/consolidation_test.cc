@@ -116,6 +116,32 @@ TEST_F(ProviderTest, ColdVolumesLeaveTheHotDisksAfterOneDayAndMovesStop) {
   EXPECT_EQ(move_count_, 0);
 }
 
+// The servers with homes have no headroom, as after the growth of snapshot stores.
+TEST_F(ProviderTest, FullServersSortWithOneEmptyServer) {
+  std::map<DiskId, uint64_t> used_sizes;
+  std::map<NodeId, uint64_t> max_sizes;
+  for (const auto& [id, volume] : cluster_.volumes) {
+    for (const RunPlacement& run : volume.record->runs) {
+      for (const DiskId disk : run.disks) {
+        used_sizes[disk] += run.range.length;
+        max_sizes[disk.node] = std::max(max_sizes[disk.node], used_sizes[disk]);
+      }
+    }
+  }
+  for (const auto [id, size] : max_sizes) cluster_.nodes.at(id).record.home_capacity = size;
+  LearnHours(10, [&](int step) { RecordRequests(step, /*is_peak=*/true); });
+  LearnHours(14, [&](int step) { RecordRequests(step, /*is_peak=*/false); });
+  RunHours(3, /*is_peak=*/false);
+  EXPECT_LE(ListHotDisks().size(), 34);
+  std::set<NodeId> added_nodes;
+  for (const auto& [id, volume] : cluster_.volumes) {
+    for (const DiskId disk : ListDisks(id, 0)) {
+      if (!max_sizes.contains(disk.node)) added_nodes.insert(disk.node);
+    }
+  }
+  EXPECT_EQ(added_nodes.size(), 1);
+}
+
 // A third of the volumes is read all night. The others get too many bursts for their disks to
 // sleep.
 TEST_F(ProviderTest, ServersWithoutNightReadsBecomeTheShedReserve) {
@@ -160,6 +186,19 @@ class HotRunTest : public ConsolidationTest {
       RunFor(30min);
     }
   }
+
+  void AddLeavingHome(VolumeId id, uint32_t run_index, DiskId leaving_disk) {
+    VolumeObservation& volume = cluster_.volumes.at(id);
+    std::vector<RunState> runs;
+    for (const RunPlacement& run : volume.record->runs) {
+      auto& homes = runs.emplace_back().homes;
+      for (const DiskId disk : run.disks) homes.push_back({.disk = disk, .is_readable = true});
+    }
+    runs[run_index].homes.push_back(
+        {.disk = leaving_disk, .is_readable = true, .is_leaving = true});
+    volume.state.runs = runs;
+    ++volume.change_count;
+  }
 };
 
 TEST_F(HotRunTest, HotRunsAreGatheredWithFewMovesAndTheOtherDisksSleep) {
@@ -170,8 +209,9 @@ TEST_F(HotRunTest, HotRunsAreGatheredWithFewMovesAndTheOtherDisksSleep) {
   std::map<DiskId, uint64_t> used_sizes;
   for (const auto& [id, volume] : cluster_.volumes) {
     hot_disks.insert(volume.record->runs[kHotRunIndex].disks[0]);
-    for (const RunPlacement& run : volume.record->runs)
+    for (const RunPlacement& run : volume.record->runs) {
       used_sizes[run.disks[0]] += run.range.length;
+    }
   }
   EXPECT_LE(hot_disks.size(), 2);
   for (const auto& [disk, size] : used_sizes) EXPECT_LE(size, kHomeCapacity);
@@ -193,6 +233,23 @@ TEST_F(HotRunTest, QueuedMovesEndWithTheirVolumesAndWithTheirSecondHomes) {
   EXPECT_EQ(ApplyMovesFor(2h), 0);
 }
 
+// No move is applied, so each plan is equally profitable, and some of its runs can never start.
+TEST_F(HotRunTest, PlansThatStallRepeatedlyBecomeRare) {
+  RunBursts(/*is_skewed=*/true);
+  for (const VolumeId id : {1, 2}) AddLeavingHome(id, kHotRunIndex, {3, 0});
+  const auto count_moves = [&](Duration duration) {
+    size_t count = 0;
+    for (; duration > 0s; duration -= 1min) {
+      count += policy_->PlanMoves(cluster_, {}).size();
+      RunFor(1min);
+    }
+    return count;
+  };
+  EXPECT_GT(count_moves(20min), 0);
+  EXPECT_GT(count_moves(20min), 0);
+  EXPECT_EQ(count_moves(1h), 0);
+}
+
 TEST_F(HotRunTest, MovesAreBatchedByTheServersOfTheirSecondHomes) {
   RunBursts(/*is_skewed=*/true);
   std::set<NodeId> second_nodes;
@@ -212,15 +269,7 @@ TEST_F(HotRunTest, SecondHomeConfirmsAMoveInStandby) {
   const HomeMove move = policy_->PlanMoves(cluster_, {}).at(0);
   VolumeObservation& volume = cluster_.volumes.at(move.volume);
   ASSERT_TRUE(ApplyMove(volume.record.GetMutable(), move));
-  std::vector<RunState> runs;
-  for (const RunPlacement& run : volume.record->runs) {
-    auto& homes = runs.emplace_back().homes;
-    for (const DiskId disk : run.disks) homes.push_back({.disk = disk, .is_readable = true});
-  }
-  runs[move.run_index].homes.push_back(
-      {.disk = *move.source, .is_readable = true, .is_leaving = true});
-  volume.state.runs = runs;
-  ++volume.change_count;
+  AddLeavingHome(move.volume, move.run_index, *move.source);
   RunFor(15min);
   const DiskId disk = volume.record->runs[move.run_index].disks[1];
   EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);

@@ -22,7 +22,7 @@ bool FlowStreams::Reconcile(std::span<const LogPair> pairs, Epoch epoch) {
   for (size_t rank = 0; rank < pairs.size(); ++rank) {
     const LogPair& pair = pairs[rank];
     auto stream = std::find_if(streams_.end() - open_count_, streams_.end(),
-        [&](const Stream& other) { return other.record.IsOnPair(pair); });
+                               [&](const Stream& other) { return other.record.IsOnPair(pair); });
     if (stream == streams_.end()) {
       Stream opened{.disks = {&context_->GetDisk(pair[0]), &context_->GetDisk(pair[1])}};
       if (opened.NeedsEvacuation()) continue;

@@ -110,9 +110,7 @@ class FlowStreams {
   };
 
   std::span<Stream> GetOpenStreams() { return std::span(streams_).last(open_count_); }
-  std::span<const Stream> GetOpenStreams() const {
-    return std::span(streams_).last(open_count_);
-  }
+  std::span<const Stream> GetOpenStreams() const { return std::span(streams_).last(open_count_); }
   // Returns null without an open stream.
   Stream* SelectTarget();
   void AppendToStream(Stream& stream, double record_count, double size, LoadTally& tally) const;
