@@ -82,6 +82,7 @@ TEST_F(CommitPostponementTest, LostStreamWithRecordsIsRemovedAfterTheFailovers) 
 TEST_F(CommitPostponementTest, ReplacementOfOnePairTakesOneCommit) {
   Write(kBlock, 'b');
   const Revision revision = metadata_.revision();
+  GetView(6).should_drain_log = true;
   directive_.log_pairs.back() = {DiskId{5, 0}, DiskId{7, 0}};
   world_.RunFor(8s);
   EXPECT_TRUE(HasStreamOn(7));

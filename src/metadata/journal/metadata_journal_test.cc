@@ -180,6 +180,33 @@ TEST_F(MetadataJournalTest, StoreJournalsReadsAndCommitsBeforeReturning) {
   EXPECT_EQ(values.at("confirmed").value, "foreign");
 }
 
+TEST_F(MetadataJournalTest, BatchTakesOneRequestAndJournalsEveryValue) {
+  ASSERT_TRUE(server.Commit({.puts = {{"first", "a"}, {"second", "b"}}}));
+  JournaledStore store(metadata, OpenJournal());
+  Result<> outcome;
+  TaskScope scope;
+  scope.Spawn(RunStore(store, outcome));
+  ASSERT_TRUE(world.RunToCompletion(store.Commit({.puts = {{"written", "own"}}})));
+  world.RunFor(1s);
+  const uint64_t request_count = server.request_count();
+  EXPECT_EQ(world.RunToCompletion(store.GetBatch({"first", "absent", "second"})).value().size(), 3);
+  EXPECT_EQ(server.request_count(), request_count + 1);
+  storage.CutPower();
+
+  const MetadataSnapshot::Values values = OpenJournal().snapshot().values();
+  EXPECT_EQ(values.size(), 3);
+  EXPECT_EQ(values.at("second").value, "b");
+}
+
+TEST_F(MetadataJournalTest, BatchDetectsAValueThatIsOlderThanTheJournal) {
+  const Revision revision = server.Commit({.puts = {{MakeKey<EpochRecord>(7), "old"}}}).value();
+  MetadataJournal journal = OpenJournal();
+  AppendValue(journal, MakeKey<EpochRecord>(7), {.revision = revision + 5, .value = "new"});
+  JournaledStore store(metadata, std::move(journal));
+  EXPECT_FALSE(world.RunToCompletion(store.GetBatch({"absent", MakeKey<EpochRecord>(7)})));
+  EXPECT_TRUE(store.GetRollbackEvidence().is_ready());
+}
+
 TEST_F(MetadataJournalTest, DeletedVolumesLeaveTheJournalOfANodeThatOnlyManagedThem) {
   JournaledStore store(metadata, OpenJournal());
   Result<> outcome;
