@@ -137,10 +137,12 @@ Task<Result<std::vector<KeyValue>>> JournaledStore::GetBatch(std::vector<std::st
       co_return co_await MetadataStore::GetBatch(std::move(keys));
     }
   }
+  if (rollback_evidence_.is_set()) co_return MakeRollbackError();
+  TaskScope appends;  // They share a sync.
   for (const KeyValue& entry : *entries) {
-    if (rollback_evidence_.is_set()) co_return MakeRollbackError();
-    if (entry.revision != 0) co_await JournalEntry(entry);
+    if (entry.revision != 0) appends.Spawn(JournalEntry(entry));
   }
+  co_await appends.Join();
   co_return entries;
 }
 
