@@ -6,6 +6,7 @@
 
 #include "controller/volumes/manager_router.h"
 #include "metadata/copy_rule.h"
+#include "metadata/large_transaction.h"
 
 namespace spindown {
 namespace {
@@ -309,7 +310,7 @@ Transaction ManagerAssigner::BuildTransaction(std::span<const Assignment>& assig
   std::map<uint32_t, EpochPageRecord> pages;
   for (const Assignment& assignment : assignments) {
     // It can add a page too, and the EpochChangeRecord comes last.
-    if (transaction.puts.size() + pages.size() + 3 > Transaction::kMaxOperationCount) break;
+    if (transaction.puts.size() + pages.size() + 3 > kMaxLargeTransactionKeyCount) break;
     const EpochRecord& record = assignment.epoch;
     SPINDOWN_CHECK(record.epoch <= Version::kMaxEpoch);
     transaction.puts.push_back(MakePut(record.id, record));

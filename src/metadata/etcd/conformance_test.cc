@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "metadata/etcd/etcd_store.h"
+#include "metadata/large_transaction.h"
 #include "metadata/memory/memory_metadata_store.h"
 #include "runtime/posix/detached_process.h"
 #include "runtime/posix/testing/fixtures.h"
@@ -227,6 +228,20 @@ TYPED_TEST(MetadataConformanceTest, LargestBatchOfTransactionsIsAccepted) {
       this->backend.RunTask(this->backend.store->CommitBatch(batch)).value();
   EXPECT_TRUE(std::ranges::all_of(outcomes, &Result<Revision>::has_value));
   EXPECT_EQ(this->ListEntries("").size(), kCount * kCount);
+}
+
+TYPED_TEST(MetadataConformanceTest, LargeTransactionIsAtomic) {
+  Transaction transaction;
+  for (size_t index = 0; index < kMaxLargeTransactionKeyCount; ++index) {
+    transaction.puts.push_back({fmt::format("key{}", index), "value"});
+    if (index >= Transaction::kMaxBatchedOperationCount) continue;
+    transaction.comparisons.push_back({transaction.puts.back().key, 0});
+  }
+  const Revision revision = this->CommitTransaction(transaction).value();
+  EXPECT_TRUE(HasError(this->CommitTransaction(transaction), ErrorCode::kConflict));
+  EXPECT_THAT(this->ListEntries(""),
+              testing::AllOf(testing::SizeIs(kMaxLargeTransactionKeyCount),
+                             testing::Each(testing::Field(&KeyValue::revision, revision))));
 }
 
 using EtcdLimitTest = MetadataConformanceTest<EtcdBackend>;

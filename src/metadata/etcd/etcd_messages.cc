@@ -80,6 +80,15 @@ json BuildTransactionRequest(const Transaction& transaction, const std::string& 
   for (const std::string& key : transaction.deletes) {
     operations.emplace_back()["request_delete_range"]["key"] = Base64Escape(key_prefix + key);
   }
+  if (operations.size() > Transaction::kMaxOperationCount) {
+    // etcd limits the length of each list, plus that of the longest list of the outer transaction.
+    json groups = json::array();
+    for (size_t index = 0; index < operations.size(); ++index) {
+      if (index % Transaction::kMaxBatchedOperationCount == 0) groups.emplace_back();
+      groups.back()["request_txn"]["success"].push_back(std::move(operations[index]));
+    }
+    operations = std::move(groups);
+  }
   return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
 }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "metadata/large_transaction.h"
+
 namespace spindown {
 namespace {
 
@@ -17,7 +19,11 @@ void CheckTransactionLimits(std::span<const Transaction> transactions) {
   std::map<std::string_view, const Transaction*> modifiers;
   uint64_t request_size = 0;
   for (const Transaction& transaction : transactions) {
-    SPINDOWN_CHECK(transaction.puts.size() + transaction.deletes.size() <= max_count);
+    const bool may_be_large =
+        transactions.size() == 1 &&
+        transaction.comparisons.size() <= Transaction::kMaxBatchedOperationCount;
+    SPINDOWN_CHECK(transaction.puts.size() + transaction.deletes.size() <=
+                   (may_be_large ? kMaxLargeTransactionKeyCount : max_count));
     SPINDOWN_CHECK(transaction.comparisons.size() <= max_count);
     for (const std::string& key : transaction.deletes) {
       SPINDOWN_CHECK(modifiers.emplace(key, &transaction).second);
