@@ -88,6 +88,18 @@ TEST_F(WritePathTest, AttachmentFencesLowerConnectionNumbersAcrossAFailover) {
   EXPECT_TRUE(Call(standby));
 }
 
+TEST_F(WritePathTest, AttachmentOfAnUnissuedConnectionNumberIsRefused) {
+  StartCluster();
+  const uint64_t issued_number = Call(OpenVolumeRequest{})->connection_number;
+  for (const uint64_t number : {issued_number + 1, UINT64_MAX}) {
+    EXPECT_TRUE(HasError(Call(AttachVolumeRequest{.connection_number = number}),
+                         ErrorCode::kInvalidArgument));
+  }
+  FailOver();
+  EXPECT_TRUE(
+      Call(AttachVolumeRequest{.connection_number = Call(OpenVolumeRequest{})->connection_number}));
+}
+
 TEST_F(WritePathTest, OldConnectionWritesUntilTheAttachmentIsStored) {
   StartCluster();
   metadata_.SetFaults({.is_unavailable = true});
