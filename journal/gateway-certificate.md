@@ -37,3 +37,23 @@ witnessed goes unnoticed; before, a running gateway could have been its only wit
 - The certificate opens every volume. Grants for gateways need the manager to know the caller, and a platform that grants each attachment.
 - A gateway's name is not bound to its certificate, so it can change the connection entries of another one.
 - No rate or size limit applies to one certificate, and there is no revocation list.
+
+## Independent review
+
+A model that wrote none of this code compared it with the manual, and ran a development build of `d1fba485` as an operator. The cluster had TLS, three
+hosts with etcd, a proxy and a controller, four nodes and one gateway, on loopback with `cluster.time_scale=10`. Each step ran once.
+
+| Step | Result |
+| --- | --- |
+| Credentials and data of `b278678`, the documented upgrade, and then the restriction of the gateway | The old host and client certificates work, and the data and a snapshot are intact. The renewal installs the new certificate. |
+| 3,033 requests to a thin volume, compared with a copy in memory. The leader, each proxy, an etcd member and the gateway were killed, and the manager twice: with that member down, and with two proxies down. | No error, wrong read or refusal. The slowest request took 1.2 s. The client reconnected after the gateway's restart. |
+| Two snapshots and their dirty bitmap, listing, a clone, a revert, a backup and its restore, `--plaintext-nbd` | The data is equal, and the bitmap has exactly the 186 changed units. |
+| No grant; a revocation | The handshake is refused; the connection closed after 8.9 s. |
+| Each other role and `metadata backup` with this certificate; a node or a backup through a proxy; a gateway with etcd's URLs or another prefix | Each error names its cause. |
+| All etcd members deleted, and later all rolled back, each followed by `metadata restore` | No write or revocation is lost. At the rollback the gateway exits, and the proxy refuses its record. |
+
+The lists of methods and keys match the gateway's uses. The reading found one effect beyond the manual's table: an attachment could
+[lock out every later writer](bugs/unissued-connection-number.md), which is fixed. The arguments of the other permitted methods were not fuzzed.
+
+Two inconveniences remain. The gateway suggests the proxies' URLs even when a proxy has answered. And `metadata restore` does not wait for members that
+are still starting; the manual now says so.
