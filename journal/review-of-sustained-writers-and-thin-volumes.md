@@ -11,7 +11,7 @@ the repair reserve, and the drop of a home while another is in standby. It found
 | `/metrics` awaited the history's only thread without a timeout. A stalled disk, or one query of seven days, would block every Prometheus alert. | Code | Fixed by "Bound a history query, and unmap any chunk of zeros" |
 | A thin home kept a chunk mapped if over 512 KiB of its written units held zeros, although the manager had released it. Unaligned trims inside a larger trim cause that when two passes apply them. | Code | Fixed by the same commit |
 | A forward jump of a controller's clock deleted its whole history. | Code | The same commit limits the rate of expiry. |
-| A copy writes data before zeros, so a returned thin home on a full disk can lack space in every attempt. | Code | Open; a documented [limit](../docs/guides/volumes.md#thin-volumes) |
+| A copy writes data before zeros, so a returned thin home on a full disk can lack space in every attempt. | Code | [Fixed](thin-volumes.md#what-failed) |
 | Without a write buffer, the share of a bulk writer with few log pairs was one byte. | Code | "Do not pace a bulk writer to a tiny write buffer" removes that clamp. No effect of it was measured; see below. |
 
 **A wrong guess.** One seed suggested that this clamp had raised the write latency. Three seeds show only variation, and identical results with and without the clamp.

@@ -55,6 +55,9 @@ the larger disk has shorter seeks over the same data.
 - With runs of two chunks, the spare chunk was half of an empty volume. A thin run now has at least 16.
 - A home first inspected at most 512 KiB of written units for zeros, so a chunk with more stayed mapped after its release. A model reviewer found that.
 - The trim of a snapshot store started only at a recovery, and so not after a volume's first snapshot.
+- A returning home still maps the chunks that were trimmed in its absence, and its copy goes in offset order. On a full disk it could therefore
+  never catch up. After a lack of space, its next pass now first zeroes every unused chunk that it does not hold. Zeroing once at its return
+  would miss a trim during the copy, and zeroing in every pass would add a request to each repair.
 
 ## Not done
 

@@ -390,6 +390,36 @@ std::vector<Reclaimer::WrittenPrefix> Reclaimer::TakeWrittenPrefixes(const Home&
 }
 
 Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer, uint64_t* copy_offset) {
+  const HomeId home_id = writer.GetHome().id;
+  Result<> status;
+  if (homes_without_space_.erase(home_id) > 0) status = co_await ZeroUnusedChunks(run, writer);
+  if (status) status = co_await CopyAndReclaim(run, writer, copy_offset);
+  if (HasError(status, ErrorCode::kNoSpace) && run.chunk_size != 0 &&
+      !writer.GetHome().is_readable) {
+    homes_without_space_.insert(home_id);
+  }
+  co_return status;
+}
+
+// After a power cut during such a write, no state may list its range for the home.
+Task<> Reclaimer::ReplicateReleases(HomeWriter& writer) {
+  if (!writer.GetHome().are_releases_replicated) {
+    co_await committer_.CommitAndReplicate();
+    writer.GetHome().are_releases_replicated = true;
+  }
+}
+
+Task<Result<>> Reclaimer::ZeroUnusedChunks(const Run& run, HomeWriter& writer) {
+  co_await ReplicateReleases(writer);
+  const RangeSet ranges = RangeSet({run.range()})
+                              .Subtract(run.GetHeldRanges(writer.GetHome()))
+                              .Subtract(runs_.chunks().used_ranges());
+  const Result<> sent = co_await writer.WriteRanges({}, ranges.ranges());
+  if (!sent) co_return sent;
+  co_return co_await writer.AwaitSentBatch();
+}
+
+Task<Result<>> Reclaimer::CopyAndReclaim(Run& run, HomeWriter& writer, uint64_t* copy_offset) {
   const RangeSet pinned_ranges = releaser_.SelectGain(run, writer.GetHome());
   const bool has_copy = copy_offset != nullptr || !pinned_ranges.empty();
   if (!has_copy && !writer.GetHome().is_readable && !run.HasPendingData(writer.GetHome())) {
@@ -447,11 +477,7 @@ Task<Result<>> Reclaimer::RunPass(Run& run, HomeWriter& writer, uint64_t* copy_o
 
 Task<Result<RangeSet>> Reclaimer::CopyRanges(Run& run, HomeWriter& writer,
                                              const RangeSet& pinned_ranges, uint64_t* copy_offset) {
-  // After a power cut during the copy, no state may list its ranges for the home.
-  if (!writer.GetHome().are_releases_replicated) {
-    co_await committer_.CommitAndReplicate();
-    writer.GetHome().are_releases_replicated = true;
-  }
+  co_await ReplicateReleases(writer);
   const bool is_urgent = !pinned_ranges.empty() || IsUrgent(run, writer.GetHome());
   const auto get_deadline = [&] {
     return volume_.model_clock().GetTime() + (is_urgent ? kUrgentCopyTime : kCopyTime);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "manager/reclaim/home_writer.h"
@@ -104,6 +105,12 @@ class Reclaimer {
   // Adds `cost` to the ReclaimMeter if no other home of `run` is further behind than `home`.
   void MeasureBatch(const Run& run, const Home& home, double cost);
   void CommitProgress(const DiskStatus& disk);
+  Task<Result<>> CopyAndReclaim(Run& run, HomeWriter& writer, uint64_t* copy_offset);
+  // Must precede each write to a range that the home does not hold.
+  Task<> ReplicateReleases(HomeWriter& writer);
+  // A partial home of a thin run can map chunks that were trimmed in ranges that it does not hold.
+  // No reservation covers those, so they can take the space of the chunks that it needs.
+  Task<Result<>> ZeroUnusedChunks(const Run& run, HomeWriter& writer);
   // Returns the ranges that the home gains with the watermark of its pass.
   Task<Result<RangeSet>> CopyRanges(Run& run, HomeWriter& writer, const RangeSet& pinned_ranges,
                                     uint64_t* copy_offset);
@@ -131,6 +138,7 @@ class Reclaimer {
   // Of the homes whose repair or scan has failed. Those fail for as long as the intact copies are
   // unreachable, so they must not set Home::retry_time, which also delays the passes.
   std::map<HomeId, TimePoint> repair_retry_times_;
+  std::set<HomeId> homes_without_space_;  // Thin and partial ones, whose last pass lacked space.
   std::map<DiskId, uint32_t> worker_counts_;
   std::map<DiskId, uint32_t> queued_worker_counts_;  // Waiting for HostContext::reclaim_slots.
   TaskScope workers_;
