@@ -254,6 +254,22 @@ def test_gateway_names_the_proxy_if_etcd_refuses_it(deployment, tmp_path):
     wait_until(lambda: "daemon etcd-proxy" in log_path.read_text(), "the warning names the role")
 
 
+def test_gateway_names_the_prefix_of_the_proxy(deployment, tmp_path):
+    deployment.start_etcd_proxies("--etcd-prefix=/other/")
+    log_path = tmp_path / "gateway.log"
+
+    def is_prefix_named():
+        with log_path.open("w") as log:
+            deployment.start_restricted_gateway(stderr=log)
+        wait_until(lambda: "waiting for" in log_path.read_text(), "the gateway warns")
+        deployment.daemons[HOSTS[0], "gateway"].terminate()
+        deployment.daemons[HOSTS[0], "gateway"].wait()
+        return "--etcd-prefix /other/" in log_path.read_text()
+
+    wait_until(is_prefix_named, "the proxies listen, and the warning names their prefix")
+    assert "daemon etcd-proxy" not in log_path.read_text()
+
+
 def test_gateway_serves_without_controllers_and_without_etcd(deployment):
     def signal_daemons(role, signal_number, hosts=HOSTS):
         for host in hosts:
