@@ -4,7 +4,7 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))
 INSTALL := scripts/install-dependencies.sh
 PYTHON := /usr/bin/python3
 
-.PHONY: build demo test test-sanitize package docs benchmark lint format clean
+.PHONY: build demo test test-acceptance test-sanitize package docs benchmark lint format clean
 .NOTPARALLEL:
 
 build:
@@ -20,6 +20,10 @@ test: build
 	cmake --build build/release --parallel $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	SPINDOWN_BINARY=build/release/spindown $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+test-acceptance: package
+	$(INSTALL) test
+	SPINDOWN_BINARY=build/release/spindown $(PYTHON) -m pytest -m acceptance
 
 test-sanitize:
 	$(INSTALL) build run test analysis

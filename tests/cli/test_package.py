@@ -3,12 +3,12 @@
 import gzip
 import sys
 
-from harness.commands import BINARY, run_program
+from harness.commands import run_program
+from harness.package import build_package
 
 
 def test_unpacked_package_runs_the_demo(tmp_path):
-    run_program("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
-    (package,) = tmp_path.glob("*.deb")
+    package = build_package(tmp_path)
     assert "etcd-server" in run_program("dpkg-deb", "--field", package, "Depends").stdout
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     prefix = tmp_path / "root" / "usr"

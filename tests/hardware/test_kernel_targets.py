@@ -7,8 +7,11 @@ from pathlib import Path
 import pytest
 from harness.commands import REPOSITORY_ROOT, run_spindown
 from harness.guest import run_peer_guest, run_tests_in_guest
+from harness.package import build_package
 
 NQN_OPTION = "--initiator=nqn.2027-01.invalid.test:a"
+# Cinder takes minutes to start on emulated processors.
+WORKFLOW_TIMEOUT_SECONDS = 3000
 
 
 @pytest.mark.parametrize(
@@ -21,6 +24,17 @@ NQN_OPTION = "--initiator=nqn.2027-01.invalid.test:a"
 )
 def test_targets_in_guest(file_name, selection, tmp_path):
     run_tests_in_guest(Path(__file__).with_name("guest") / file_name, tmp_path, selection=selection)
+
+
+@pytest.mark.acceptance
+@pytest.mark.timeout(WORKFLOW_TIMEOUT_SECONDS + 300)
+def test_provider_workflow_from_the_installed_package(tmp_path):
+    run_tests_in_guest(
+        Path(__file__).with_name("guest") / "test_provider_workflow.py",
+        tmp_path,
+        package=build_package(tmp_path / "package"),
+        timeout_seconds=WORKFLOW_TIMEOUT_SECONDS,
+    )
 
 
 def test_failover_between_two_guests(tmp_path):

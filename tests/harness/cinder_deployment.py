@@ -69,7 +69,9 @@ backend_stats_polling_interval = 3
 
 
 @contextmanager
-def run_cinder(directory: Path, backend_options: Mapping[str, str]) -> Iterator[Any]:
+def run_cinder(
+    directory: Path, backend_options: Mapping[str, str], uses_installed_driver: bool = False
+) -> Iterator[Any]:
     """Yield a client once the scheduler knows the backend."""
     log_path = directory / "cinder.log"
     with reserve_ports() as port, log_path.open("w") as log:
@@ -80,9 +82,10 @@ def run_cinder(directory: Path, backend_options: Mapping[str, str]) -> Iterator[
         )
         (directory / "api-paste.ini").write_text(PIPELINE)
         script = Path(__file__).with_name("cinder_services.py")
+        python_path = "" if uses_installed_driver else str(REPOSITORY_ROOT / "integrations")
         process = subprocess.Popen(
             [sys.executable, "-P", script, "--config-file", configuration_path],
-            env={**os.environ, "PYTHONPATH": str(REPOSITORY_ROOT / "integrations")},
+            env={**os.environ, "PYTHONPATH": python_path},
             stdout=log,
             stderr=log,
         )

@@ -10,7 +10,9 @@ BINARY = REPOSITORY_ROOT / os.environ.get("SPINDOWN_BINARY", "build/release/spin
 COMMAND_TIMEOUT_SECONDS = 600
 
 
-def run_program(*arguments: object, exit_code: int | None = 0) -> subprocess.CompletedProcess[str]:
+def run_program(
+    *arguments: object, exit_code: int | None = 0, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
+) -> subprocess.CompletedProcess[str]:
     """Run a program, capture its output, and assert exit_code unless it is None."""
     command = [str(argument) for argument in arguments]
     result = subprocess.run(
@@ -18,7 +20,7 @@ def run_program(*arguments: object, exit_code: int | None = 0) -> subprocess.Com
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
-        timeout=COMMAND_TIMEOUT_SECONDS,
+        timeout=timeout_seconds,
     )
     assert exit_code in (None, result.returncode), (
         f"{shlex.join(command)} exited with {result.returncode}, expected {exit_code}\n"

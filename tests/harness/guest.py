@@ -13,7 +13,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness.commands import BINARY, REPOSITORY_ROOT, run_program
+from harness.commands import BINARY, COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, run_program
 from harness.waiting import wait_until
 
 # The default kernel of Debian 12 cannot inject errors into a single SCSI device.
@@ -125,16 +125,22 @@ def run_tests_in_guest(
     link: str | None = None,
     selection: str = "",
     devices: Sequence[str] = (),
+    package: Path | None = None,
+    timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
 ) -> None:
     """Assert that pytest passes on test_path inside a guest. selection is its option -k.
 
-    devices has further options of QEMU.
+    devices has further options of QEMU. The tests use the program of package, which the guest
+    installs first.
     """
-    options = ["--color=no", "-x", "-k", selection]
+    options = ["--color=no", "-x", "-k", selection, f"--timeout={timeout_seconds}"]
     pytest = shlex.join([sys.executable, "-m", "pytest", *options, str(test_path)])
+    if package:
+        installation = shlex.join(["dpkg", "--install", "--no-triggers", str(package)])
+        pytest = f"{installation} && SPINDOWN_BINARY=/usr/bin/spindown {pytest}"
     arguments = [*build_qemu_command(work_directory, pytest, link), *devices]
     for _ in range(MAX_BOOT_COUNT):
-        console = run_program(*arguments).stdout
+        console = run_program(*arguments, timeout_seconds=timeout_seconds).stdout
         print(console)
         # With several emulated processors, a kernel that patches its code can trap on a stale int3.
         # Only a boot that ends this way before pytest starts is repeated.
