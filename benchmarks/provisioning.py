@@ -3,7 +3,9 @@
 import argparse
 import statistics
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from benchmarks.systems import run_cluster
@@ -30,7 +32,12 @@ COMMANDS = {
     "latency of a volume": "volume latency v1 --from=24h",
     "slowest volumes": "volume latency",
     "energy by label": "power report --by-label=tenant",
+    "permit thin volumes": "config set policy.overcommit_ratio=2",
+    "create thin": "volume create t{0} --size=16G",
 }
+# Only the first one is reserved in advance.
+WRITTEN_CHUNK_COUNT = 4
+CHUNK_SIZE = 64 * MIB
 
 
 def create_volumes(cluster: Cluster, indexes: range) -> None:
@@ -50,14 +57,36 @@ def create_volumes(cluster: Cluster, indexes: range) -> None:
         list(executor.map(create_volume, indexes))
 
 
-def time_commands(cluster: Cluster, volume_count: int) -> None:
-    for title, command in COMMANDS.items():
+def run_command(cluster: Cluster, command: str, suffix: str) -> None:
+    cluster.run(*command.format(suffix).split())
+
+
+def write_new_chunks(cluster: Cluster, suffix: str) -> None:
+    connection = cluster.connect(f"t{suffix}")
+    for index in range(WRITTEN_CHUNK_COUNT):
+        connection.pwrite(b"x" * 512, index * CHUNK_SIZE)
+    connection.shutdown()
+
+
+def time_operations(cluster: Cluster, volume_count: int) -> None:
+    api = ApiClient(cluster)
+
+    def scrape_metrics(_suffix: str) -> None:
+        assert api.send_request("GET", "/metrics").status == 200
+
+    operations: dict[str, Callable[[str], None]] = {
+        **{title: partial(run_command, cluster, command) for title, command in COMMANDS.items()},
+        f"connect, and write to {WRITTEN_CHUNK_COUNT} chunks": partial(write_new_chunks, cluster),
+        "scrape": scrape_metrics,
+    }
+    for title, run_operation in operations.items():
         durations_ms = []
         for repetition in range(REPETITION_COUNT):
             start_time = time.monotonic()
-            cluster.run(*command.format(f"{volume_count}-{repetition}").split())
+            run_operation(f"{volume_count}-{repetition}")
             durations_ms.append(1000 * (time.monotonic() - start_time))
         print_row([str(volume_count), title, statistics.median(durations_ms), max(durations_ms)])
+    cluster.run("config", "set", "policy.overcommit_ratio=1")
 
 
 def main() -> None:
@@ -71,7 +100,7 @@ def main() -> None:
         print_header(["Volumes", "Command", "Median, ms", "Slowest, ms"])
         for previous_count, count in zip([0, *arguments.volumes], arguments.volumes):
             create_volumes(cluster, range(previous_count, count))
-            time_commands(cluster, count)
+            time_operations(cluster, count)
 
 
 if __name__ == "__main__":

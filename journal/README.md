@@ -133,6 +133,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [Online settings](online-settings.md)
 - [Renewable credentials](renewable-credentials.md)
 - [A gateway's certificate](gateway-certificate.md)
+- [Acceptance of the provider's features](provider-acceptance.md)
 - [Ports and process identity of a single-host cluster](single-host-cluster.md)
 - [Following the operator's guide on real hosts](operator-trial.md)
 
