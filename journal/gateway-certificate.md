@@ -55,5 +55,5 @@ hosts with etcd, a proxy and a controller, four nodes and one gateway, on loopba
 The lists of methods and keys match the gateway's uses. The reading found one effect beyond the manual's table: an attachment could
 [lock out every later writer](bugs/unissued-connection-number.md), which is fixed. The arguments of the other permitted methods were not fuzzed.
 
-Two inconveniences remain. The gateway suggests the proxies' URLs even when a proxy has answered. And `metadata restore` does not wait for members that
+It also found two inconveniences. The gateway suggested the proxies' URLs even when a proxy had answered, which is fixed. And `metadata restore` does not wait for members that
 are still starting; the manual now says so.
