@@ -10,6 +10,7 @@ import pytest
 from harness.commands import REPOSITORY_ROOT, run_program
 from history.checker import check_history
 from history.client import decode_sectors, encode_sectors
+from history.monitors import find_needed_copy
 from history.records import CORRUPT_VALUE, Record, load_history
 
 P2 = "P2-read-is-linearizable"
@@ -131,3 +132,26 @@ def test_history_of_sixteen_nodes_keeps_the_promises(tmp_path, monkeypatch):
     )
     history[history.index(read)] = replace(read, runs=[(read.sector_count, 1)])
     assert P2 in check_history(history).violations
+
+
+@pytest.mark.parametrize(
+    "volume_fields, live_log_bytes, unpowered_nodes, is_capped, is_needed",
+    [
+        ({}, 0, {"n01", "n03"}, False, False),
+        ({}, 0, {"n01", "n02"}, False, True),
+        ({}, 0, {"n01", "n02"}, True, False),
+        ({"class": "latency"}, 0, {"n01", "n02"}, True, True),
+        ({"class": "archive"}, 0, {"n01", "n02"}, False, False),
+        ({"loggers": ["n01"]}, 0, {"n01"}, True, True),
+        ({}, 512, {"n01"}, True, True),
+    ],
+)
+def test_power_off_with_a_needed_copy_is_rejected(
+    volume_fields, live_log_bytes, unpowered_nodes, is_capped, is_needed
+):
+    status = {
+        "nodes": [{"name": "n01", "live_log_bytes": live_log_bytes}],
+        "volumes": [{"id": 1, "name": "v", "class": "standard", "loggers": []} | volume_fields],
+    }
+    homes = {1: [{"n03", "n04"}, {"n01", "n02"}]}
+    assert bool(find_needed_copy(status, homes, "n01", unpowered_nodes, is_capped)) == is_needed

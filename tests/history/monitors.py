@@ -16,40 +16,62 @@ async def monitor_status(context: Context) -> None:
     """Keep context.status current, and check each power-off of a running node."""
     running_nodes: set[str] = set()
     off_nodes: set[str] = set()  # Without those that had failed before.
+    # For each node, the nodes that have been failed since before its drain started.
+    failed_peers: dict[str, set[str]] = {}
     while True:
         for host, exit_code in context.hosts.restart_exited_hosts().items():
             context.recorder.record_observation("no-crash", exit_code >= 0, f"{host}: {exit_code}")
         if status := await context.hosts.get_status():
             context.status = status
             states = {node["name"]: node["power_state"] for node in status["nodes"]}
+            failed_nodes = {name for name in states if states[name] == "failed"}
+            for name, state in states.items():
+                previous = failed_nodes if state == "on" else failed_peers.get(name, set())
+                failed_peers[name] = previous & failed_nodes
             off_nodes = {name for name in off_nodes | running_nodes if states.get(name) == "off"}
             if off_nodes & running_nodes and "emergency" not in context.busy_resources:
-                needed_nodes = await list_needed_nodes(context, status, off_nodes)
-                for node in off_nodes & running_nodes:
-                    is_kept, detail = node not in needed_nodes, f"{node} {needed_nodes.get(node)}"
-                    context.recorder.record_observation("P3-no-needed-copy-is-off", is_kept, detail)
+                unpowered = {
+                    node: off_nodes | failed_peers[node] for node in off_nodes & running_nodes
+                }
+                await check_power_offs(context, status, unpowered)
             running_nodes = {name for name in states if states[name] in ("on", "draining")}
             running_nodes -= context.busy_resources
+        else:
+            failed_peers = {}  # A node can return and fail again without a sample.
         await asyncio.sleep(0.5)
 
 
-async def list_needed_nodes(
-    context: Context, status: JsonObject, off_nodes: set[str]
-) -> dict[str, str]:
-    """Return why a node must be powered. A cap may put any but a latency volume to sleep."""
+async def check_power_offs(
+    context: Context, status: JsonObject, unpowered_nodes: dict[str, set[str]]
+) -> None:
+    """unpowered_nodes has, for each node that has powered off, the nodes that were not powered."""
     is_capped = status["power"]["cap"] is not None or "cap" in context.busy_resources
     homes = await context.hosts.list_readable_homes(status)
-    needed_nodes = {
-        node["name"]: "has live log records" for node in status["nodes"] if node["live_log_bytes"]
-    }
+    for node, unpowered in unpowered_nodes.items():
+        reason = find_needed_copy(status, homes, node, unpowered, is_capped)
+        if reason or homes:  # Without etcd, the homes were not checked.
+            detail = f"{node} {reason}"
+            context.recorder.record_observation("P3-no-needed-copy-is-off", not reason, detail)
+
+
+def find_needed_copy(
+    status: JsonObject,
+    homes: dict[int, list[set[str]]],
+    node: str,
+    unpowered_nodes: set[str],
+    is_capped: bool,
+) -> str | None:
+    """Return why node must be powered. A cap may put any but a latency volume to sleep."""
+    if any(entry["name"] == node and entry["live_log_bytes"] for entry in status["nodes"]):
+        return "has live log records"
     for volume in status["volumes"]:
-        needed_nodes |= {node: f"logs for {volume['name']}" for node in volume["loggers"]}
+        if node in volume["loggers"]:
+            return f"logs for {volume['name']}"
         if volume["class"] == "latency" or (volume["class"] == "standard" and not is_capped):
             for index, nodes in enumerate(homes.get(volume["id"], [])):
-                if nodes <= off_nodes:
-                    reason = f"is among the homes {nodes} of run {index} of {volume}, all off"
-                    needed_nodes |= dict.fromkeys(nodes, reason)
-    return needed_nodes
+                if node in nodes and nodes <= unpowered_nodes:
+                    return f"is among the homes {nodes} of run {index} of {volume}, none powered"
+    return None
 
 
 async def monitor_schedule(context: Context) -> None:
