@@ -75,7 +75,9 @@ class ReadPath {
   // Reads `range` with `reader` and caches it. Misses within `range` wait for the result. It fails
   // instead of waiting for a node, which those misses may not need.
   Task<Result<Payload>> ReadIntoCache(ByteRange range, RangeReader& reader);
-  void ExtendPrefetch(Sequence& sequence);
+  // Returns 0 if a sequence of reads of `read_length` gains nothing from a prefetch.
+  uint64_t SelectPrefetchSize(uint64_t offset, uint64_t read_length) const;
+  void ExtendPrefetch(Sequence& sequence, uint64_t read_length);
   Task<> Prefetch(ByteRange range);
   // Returns the sequence that `range` continues, as it was before. A new one has `read_size` 0.
   Sequence TrackSequence(ByteRange range);
@@ -86,6 +88,8 @@ class ReadPath {
   CacheFill* FindFirstFill(ByteRange range);
   // True if the block is neither cached nor part of a fill.
   bool IsMissing(uint64_t block_offset);
+  // True if a fill overlaps `blocks`, and neither the first nor the last block is missing.
+  bool IsPrefetched(ByteRange blocks);
   ByteRange TrimToMissingBlocks(ByteRange blocks);
   // Returns the missing blocks of `range` with their read-ahead. The result can be empty.
   ByteRange SelectFillRange(ByteRange range, uint64_t sequential_length);

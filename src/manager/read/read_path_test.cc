@@ -156,6 +156,45 @@ TEST_F(PrefetchTest, ConcurrentUnalignedReadsTransferEachBlockOnce) {
   EXPECT_EQ(Read(written_block), "aaaaaaaa");
 }
 
+class SeeklessPrefetchTest : public PrefetchTest {
+ protected:
+  static constexpr uint64_t kLongReadSize = 512 * kKiB;
+
+  void SetUp() override {
+    config_.disk.profile = "passthrough";
+    PrefetchTest::SetUp();
+    Read({kRunSize, kBlock.length});  // Spins up a home.
+    world_.RunFor(1s);
+  }
+  void ReadLongSequence(uint64_t end_offset) {
+    for (uint64_t offset = 0; offset < end_offset; offset += kLongReadSize) {
+      ASSERT_TRUE(Call(ReadVolumeRequest{.range = {offset, kLongReadSize}}));
+    }
+  }
+};
+
+TEST_F(SeeklessPrefetchTest, SerialLongReadsHitTheCacheAndReflectWrites) {
+  ReadLongSequence(6 * kMiB);
+  world_.RunFor(1s);
+  Write({6 * kMiB, kBlock.length}, 'a');
+  for (const NodeId node : {1, 2}) GetProcess(node).Pause();
+  const TimePoint start_time = GetTime();
+  EXPECT_EQ(Read({6 * kMiB, kLongReadSize}),
+            "aaaaaaaa" + std::string((kLongReadSize - kBlock.length) / kSectorSize, '0'));
+  EXPECT_LT(GetTime() - start_time, 10ms);
+}
+
+TEST_F(SeeklessPrefetchTest, ShortOrConcurrentReadsAreNotPrefetched) {
+  std::vector<decltype(Send(ReadVolumeRequest{}))> reads;
+  for (const NodeId node : {1, 2}) world_.fabric().SetSendDelay(GetNodeAddress(node), 5ms);
+  for (uint64_t offset = 0; offset < 6 * kMiB; offset += kLongReadSize) {
+    reads.push_back(Send(ReadVolumeRequest{.range = {offset, kLongReadSize}}));
+  }
+  world_.RunFor(1s);
+  ReadSequence({kRunSize + kMiB, 6 * kMiB});
+  EXPECT_EQ(CountProbeHits("manager.range_prefetched"), 0);
+}
+
 TEST_F(PrefetchTest, StridedAndRepeatedReadsAreNotPrefetched) {
   for (uint64_t index = 0; index < 7; ++index) ReadSequence({index * kMiB, kReadSize});
   for (int count = 0; count < 100; ++count) ReadSequence({0, kReadSize});
