@@ -16,6 +16,7 @@ constexpr size_t kMaxBatchRecordCount = 256;
 constexpr uint64_t kMaxSaturationSize = 512 * kKiB;
 // The mean queue size covers this many saturation sizes of records, so that it ignores a burst.
 constexpr double kAveragingFactor = 32;
+constexpr double kStripeFillTolerance = 0.05;
 constexpr size_t kMaxStripeWidth = 16;
 // Hedges of merely delayed appends have this rate. On saturated logs every append is delayed, and
 // its copies would double their load.
@@ -299,10 +300,17 @@ StreamAppender& AppendQueue::SelectStripeMember(StreamAppender& best, TimePoint 
   if (stripe.size() < 2) return best;
   stripe_width_ = stripe.size();
   volume_.RecordProbe("manager.append_striped");
-  // A bulk writer keeps its pairs, so it must fill them evenly.
+  if (!volume_.directive().is_bulk_writer) {
+    return *std::ranges::min(stripe, {}, &StreamAppender::uncommitted_count);
+  }
+  // A bulk writer keeps its pairs, so it must fill them evenly. Those of similar fill take turns,
+  // or a paced writer would append to one pair, from which reclaim could not read at full rate.
+  const double max_fill =
+      std::ranges::min(stripe, {}, &StreamAppender::fill_fraction)->fill_fraction() +
+      kStripeFillTolerance;
+  std::ranges::rotate(stripe, stripe.begin() + (bulk_append_count_++ % stripe.size()));
   return *std::ranges::min(stripe, {}, [&](const StreamAppender* member) {
-    return std::pair(member->uncommitted_count(),
-                     volume_.directive().is_bulk_writer ? member->fill_fraction() : 0);
+    return std::pair(member->uncommitted_count(), std::max(member->fill_fraction(), max_fill));
   });
 }
 

@@ -111,6 +111,7 @@ class AppendQueue final : private StreamAppender::Observer {
   uint64_t queued_size_ = 0;
   double mean_queued_size_ = 0;  // As found by recently appended records.
   size_t stripe_width_ = 1;
+  uint64_t bulk_append_count_ = 0;
   // Each record that was sent is durable or in flight on one of these, unless `must_resend_`.
   Appenders active_appenders_;
   bool must_resend_ = false;

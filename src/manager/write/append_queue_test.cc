@@ -65,6 +65,22 @@ TEST_F(AppendQueueTest, StripingEndsWithTheSaturation) {
   EXPECT_EQ(CountProbeHits("manager.append_striped"), striped_count);
 }
 
+TEST_F(AppendQueueTest, PacedBulkWriterAlternatesBetweenItsPairs) {
+  directive_.is_bulk_writer = true;
+  StartWithLargeLogs();
+  SaturateLogs();
+  const auto count_appends = [&](NodeId node) {
+    return CountAccesses(node, IoPriority::kLogAppend);
+  };
+  for (int round = 0; round < 8; ++round) {
+    const std::array previous_counts = {count_appends(3), count_appends(5)};
+    Write({0, kWriteSize}, 'b');
+    Write({kWriteSize, kWriteSize}, 'b');
+    EXPECT_GT(count_appends(3), previous_counts[0]);
+    EXPECT_GT(count_appends(5), previous_counts[1]);
+  }
+}
+
 TEST_F(AppendQueueTest, FewLargeWritesAreHedgedWhileEveryPairIsSlow) {
   constexpr uint64_t kWriteCount = 32;
   config_.disk.log_capacity = 128 * kMiB;
