@@ -30,6 +30,14 @@ constexpr uint32_t kMaxRecoveredLateCount = 1;
 constexpr Duration kMinHoldTime = 5min;
 constexpr Duration kMaxHoldTime = 80min;
 constexpr Duration kRelapseTime = 1h;
+// Bulk writes can fill the link of a node, on which its heartbeats then queue.
+constexpr Duration kMinLatenessOnBusyLink = 100ms;
+
+Duration GetMinLateness(const NodePlan* plan) {
+  const bool has_busy_link =
+      plan != nullptr && std::ranges::any_of(plan->disks, &DiskPlan::takes_bulk_writes);
+  return has_busy_link ? kMinLatenessOnBusyLink : LatenessHistory::kMinLateness;
+}
 
 bool IsContinuouslyLate(const LatenessHistory& lateness) {
   return std::popcount(lateness.late_bits & ((1U << kRecentSampleCount) - 1)) >=
@@ -57,15 +65,15 @@ void OutlierDetector::PeerTotals::AddSamples(const LatenessHistory& lateness) {
   late_sample_count += lateness.CountLateSamples();
 }
 
-void OutlierDetector::HandleHeartbeat(const HeartbeatRequest& request) {
+void OutlierDetector::HandleHeartbeat(const HeartbeatRequest& request, const NodePlan* plan) {
   const NodeEntry* const node = cluster_.FindNode(request.node);
   if (node == nullptr || !node->is_running() || request.boot_id != node->record().boot_id) return;
   if (const std::optional<Duration> delay = request.previous_delay) {
     NodeSamples& samples = node_samples_[node->id()];
     if (samples.boot_id != request.boot_id) samples = {.boot_id = request.boot_id};
     samples.last_delay = *delay;
-    const bool is_late = *delay >= LatenessHistory::kMinLateness &&
-                         *delay >= kLateDelayFactor * GetSummary().peer_delay;
+    const bool is_late =
+        *delay >= GetMinLateness(plan) && *delay >= kLateDelayFactor * GetSummary().peer_delay;
     samples.lateness.AddSample(is_late);
     samples.excess_late_count = std::clamp(
         samples.excess_late_count + (is_late ? 1 : 0) - kMinLateShare, 0.0, kMinExcessLateCount);

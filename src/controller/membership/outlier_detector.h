@@ -6,6 +6,7 @@
 #include "controller/state/cluster_state.h"
 #include "metadata/copy_rule.h"
 #include "metadata/slow_units_record.h"
+#include "policy/power_policy.h"
 
 namespace spindown {
 
@@ -30,7 +31,8 @@ class OutlierDetector {
   // Marks the slow units of the previous term, whose hold times start again. Requires the nodes.
   Task<Result<>> Load();
   // Marks the node or its disks as slow. It visits other nodes only after late samples.
-  void HandleHeartbeat(const HeartbeatRequest& request);
+  // `plan` is that of the node, or null.
+  void HandleHeartbeat(const HeartbeatRequest& request, const NodePlan* plan);
   // Unmarks the units that have recovered or stopped. Call before each plan.
   void Update();
 

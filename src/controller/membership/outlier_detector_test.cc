@@ -62,6 +62,17 @@ TEST_F(OutlierDetectorTest, SlowNodeIsPublishedUntilItHasRecoveredAndItsHoldTime
   EXPECT_EQ(CountEvents("node_slow_ended"), 1);
 }
 
+TEST_F(OutlierDetectorTest, NodeWithBulkWritesIsSlowOnlyBeyondTheQueueOfItsLink) {
+  script.has_bulk_writes = true;
+  world.RunFor(10s);
+  DelayNode(4, 1min);
+  EXPECT_THAT(ListSlowNodes(), IsEmpty());
+
+  GetServer(4).heartbeat_delay = 200ms;
+  world.RunFor(30s);
+  EXPECT_THAT(ListSlowNodes(), ElementsAre(4));
+}
+
 TEST_F(OutlierDetectorTest, ShortBurstIsIgnored) {
   DelayNode(4, 7s);
   world.RunFor(1min);

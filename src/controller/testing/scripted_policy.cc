@@ -50,7 +50,7 @@ PowerPlan ScriptedPolicy::MakePlan(const ClusterObservation& cluster,
   const auto is_sleeping = [&](const auto& entry) {
     return !script_.ignores_commands && entry.second.command && entry.second.command->should_sleep;
   };
-  DiskPlan disk_plan;
+  DiskPlan disk_plan{.takes_bulk_writes = script_.has_bulk_writes};
   if (std::ranges::all_of(cluster.volumes, is_sleeping)) disk_plan.directive.idle_timeout = 1s;
 
   PowerPlan plan{.cap_obstacle = script_.cap_obstacle};

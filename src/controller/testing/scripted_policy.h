@@ -17,6 +17,7 @@ struct PolicyScript {
   std::map<NodeId, uint32_t> off_nodes_by_machine_cap;
   std::string cap_obstacle;
   bool ignores_commands = false;
+  bool has_bulk_writes = false;  // On every disk.
   NodeId preferred_manager = 1;
   std::map<VolumeId, std::string> histories;
   // The VolumeReport::needed_nodes that the last plan has observed.
