@@ -84,7 +84,9 @@ class BulkPlanner {
     for (const VolumeId id : std::views::keys(result_.writers)) {
       const VolumeObservation& volume = *model_.volumes.at(id).observation;
       for (const HomeDiskReport& home : volume.report->home_disks) {
-        if (home.pending_bytes > 0) mark_disk(home.disk);
+        if (home.pending_bytes == 0) continue;
+        mark_disk(home.disk);
+        has_pending_data_[home.disk] = true;
       }
       const std::optional<uint32_t> index = FindImportedRun(volume);
       if (!index) continue;
@@ -201,7 +203,8 @@ class BulkPlanner {
     for (const LogPair& pair : previous_.pairs) {
       const auto can_stay = [&](DiskId id) {
         const DiskModel& disk = model_.GetDisk(id);
-        return CanTakeLog(disk) && disk.report.log_fill_fraction < kThrottleThreshold;
+        return CanTakeLog(disk) && !has_pending_data_[id] &&
+               disk.report.log_fill_fraction < kThrottleThreshold;
       };
       if (result_.pairs.size() < requested_pair_count_ && std::ranges::all_of(pair, can_stay) &&
           model_.CanFormLogPair(pair[0].node, pair[1].node)) {
@@ -298,6 +301,9 @@ class BulkPlanner {
   size_t requested_pair_count_ = 0;
   NodeTable<size_t> imported_disk_counts_;
   NodeTable<size_t> log_counts_;
+  // Of a bulk writer. Appends to such a disk would starve its reclaim, which has background
+  // priority.
+  DiskTable<bool> has_pending_data_;
 };
 
 }  // namespace

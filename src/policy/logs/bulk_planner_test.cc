@@ -56,6 +56,55 @@ TEST_F(BulkPlannerTest, ManyImportsGetEqualSharesAndLeaveTheShedReserve) {
   EXPECT_GE(plan_.shed_reserve.size(), 3);
 }
 
+TEST_F(BulkPlannerTest, LogLeavesADiskThatReclaimsAnImport) {
+  StartCluster(12, 12);
+  const VolumeId import = CreateVolume(kTiB);
+  WriteFor(5min, {import}, 500, kMiB);
+  const DiskId disk = *ListLogDisks(import).begin();
+  cluster_.volumes.at(import).report.GetMutable().home_disks = {{.disk = disk, .pending_bytes = kGiB}};
+  WriteFor(1min, {import}, 500, kMiB);
+  EXPECT_FALSE(ListLogDisks(import).contains(disk));
+}
+
+class ManyImportsTest : public BulkPlannerTest {
+ protected:
+  ManyImportsTest() {
+    StartCluster(10, 12);
+    for (VolumeId& id : imports_) id = CreateVolume(500 * kGiB);
+    WriteFor(20min, imports_, 300, kMiB);
+  }
+
+  // Returns the number of moves once every import has written `share` of the run `run_index`.
+  size_t AdvanceImports(size_t run_index, double share) {
+    for (const VolumeId id : imports_) {
+      VolumeObservation& volume = cluster_.volumes.at(id);
+      const ByteRange range = volume.record->runs[run_index].range;
+      volume.report.GetMutable().allocated_size = range.offset + static_cast<uint64_t>(share * range.length);
+    }
+    WriteFor(1min, imports_, 300, kMiB);
+    return ApplyMoves();
+  }
+
+  std::vector<VolumeId> imports_ = std::vector<VolumeId>(16);
+};
+
+TEST_F(ManyImportsTest, NextRunMovesOnlyNearTheEndOfTheCurrentOne) {
+  EXPECT_EQ(AdvanceImports(0, 0.5), 0);
+  EXPECT_GT(AdvanceImports(0, 0.9), 0);
+}
+
+TEST_F(ManyImportsTest, SlowNodesDoNotSpreadFirstHomesIntoTheShedReserve) {
+  for (NodeId slow_node = 1; slow_node <= cluster_.nodes.size(); ++slow_node) {
+    for (auto& [id, node] : cluster_.nodes) node.is_slow = id == slow_node;
+    AdvanceImports(slow_node, 0.9);
+  }
+  std::set<NodeId> first_home_nodes;
+  for (const VolumeId id : imports_) {
+    for (const DiskId disk : ListDisks(id, 0)) first_home_nodes.insert(disk.node);
+  }
+  EXPECT_LE(first_home_nodes.size(), 7);
+}
+
 TEST_F(BulkPlannerTest, CapEndsTheSeparateLogs) {
   StartCluster(12, 12);
   const VolumeId import = CreateVolume(kTiB);

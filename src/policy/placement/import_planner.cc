@@ -9,10 +9,15 @@
 namespace spindown {
 namespace {
 
+// A narrow import writes one run at a time, and claims the disks of the next one from this share of
+// it. An earlier claim would keep those disks from the runs that other imports need sooner.
+constexpr double kMinProgressForClaim = 0.7;
+
 // The runs whose backlog is reclaimed together, if the written space is a prefix of the volume.
 struct Import {
   const VolumeModel* volume = nullptr;
   uint32_t current_index = 0;  // The run that is being written.
+  double progress = 0;         // The written share of that run.
 };
 
 std::vector<Import> ListImports(const ClusterModel& model) {
@@ -20,7 +25,9 @@ std::vector<Import> ListImports(const ClusterModel& model) {
   for (const auto& [id, volume] : model.volumes) {
     if (!model.GetState(volume).has_sustained_writes) continue;
     if (const auto index = FindImportedRun(*volume.observation)) {
-      imports.push_back({&volume, *index});
+      const ByteRange range = volume.observation->record->runs[*index].range;
+      const uint64_t written_size = volume.observation->report->allocated_size - range.offset;
+      imports.push_back({&volume, *index, static_cast<double>(written_size) / range.length});
     }
   }
   return imports;
@@ -35,16 +42,28 @@ bool IsUnwritten(const VolumeObservation& volume, const RunPlacement& run) {
 class ImportPlanner {
  public:
   ImportPlanner(const ClusterModel& model, const SpaceMap& space, std::vector<HomeMove>& moves)
-      : model_(model), bulk_(model.decisions.bulk), space_(space), moves_(moves) {}
+      : model_(model), bulk_(model.decisions.bulk), space_(space), moves_(moves) {
+    const size_t usable_count = std::ranges::count_if(model.nodes, &NodeModel::is_usable);
+    max_first_home_node_count_ = usable_count - model.GetShedCount(usable_count);
+    for (const NodeModel& node : model.nodes) {
+      for (const DiskModel& disk : node.disks) {
+        const SpaceMap::DiskUsage& usage = space.GetUsage(disk.id);
+        if (usage.first_gear_size > usage.first_gear_archive_size) MarkFirstHomeNode(node.id);
+      }
+    }
+  }
 
   void PlanMoves(std::span<const Import> imports) {
     const size_t width =
         bulk_.pairs.empty() ? kParameters.placement.import_stripe_width : bulk_.home_stripe_width;
     // The nearest runs of all imports claim their disks first.
     for (uint32_t distance = 0; distance < width; ++distance) {
-      for (const auto& [volume, current_index] : imports) {
+      for (const auto& [volume, current_index, progress] : imports) {
         const uint32_t index = current_index + distance;
         if (index >= volume->observation->record->runs.size()) continue;
+        const BulkPlan::Writer* const writer = bulk_.FindLoggedWriter(volume->id);
+        const bool is_narrow = writer != nullptr && writer->pairs.size() < kMinWidePairCount;
+        if (is_narrow && distance > 0 && progress < kMinProgressForClaim) continue;
         ClaimDisks(*volume, index, /*may_move=*/distance > 0);
       }
     }
@@ -65,9 +84,14 @@ class ImportPlanner {
       if (target) {
         moves_.push_back({volume.id, index, disks[gear], target, "an import is about to write it"});
         disks[gear] = *target;
+        if (gear == 0) MarkFirstHomeNode(target->node);
       }
       if (disk_claim_counts_[disks[gear]]++ == 0) ++claim_counts_[disks[gear].node];
     }
+  }
+
+  void MarkFirstHomeNode(NodeId node) {
+    if (!std::exchange(has_first_homes_[node], true)) ++first_home_node_count_;
   }
 
   // An import rather shares a disk with its own runs than with the requests of other volumes. More
@@ -83,9 +107,11 @@ class ImportPlanner {
   bool CanTakeHome(const NodeModel& node, DiskId source, size_t gear) const {
     if (node.id == source.node) return CanMoveHomes(node);
     if (gear == 0) {
-      return CanMoveHomes(node) && (model_.HasLastHomes(node) || bulk_.is_host[node.id]);
+      return CanMoveHomes(node) &&
+             (has_first_homes_[node.id] ||
+              (bulk_.is_host[node.id] && first_home_node_count_ < max_first_home_node_count_));
     }
-    return !bulk_.pairs.empty() && !model_.HasLastHomes(node) &&
+    return !bulk_.pairs.empty() && !has_first_homes_[node.id] &&
            (CanMoveHomes(node) || (node.is_usable && !node.is_evacuating && !node.is_rack_down &&
                                    node.GetBootCredit() >= 1));
   }
@@ -99,7 +125,7 @@ class ImportPlanner {
     std::tuple<Conflicts, bool, bool, bool, bool, size_t, double> best_rank;
     for (const NodeModel& node : model_.nodes) {
       if (!CanTakeHome(node, source, gear) || node.is_in_maintenance) continue;
-      const bool changes_role = gear == 0 ? !model_.HasLastHomes(node) : bulk_.is_host[node.id];
+      const bool changes_role = gear == 0 ? !has_first_homes_[node.id] : bulk_.is_host[node.id];
       for (const DiskModel& disk : node.disks) {
         if (GetConflicts(disk.id) >= GetConflicts(source) || disk.is_avoided ||
             space_.GetFreeSize(disk.id) < run.range.length + space_.max_run_size() ||
@@ -124,6 +150,10 @@ class ImportPlanner {
   std::vector<HomeMove>& moves_;
   DiskTable<size_t> disk_claim_counts_;
   NodeTable<size_t> claim_counts_;  // Of its disks.
+  // By the layout. A node with second homes also has last homes while their partner is avoided.
+  NodeTable<bool> has_first_homes_;
+  size_t first_home_node_count_ = 0;
+  size_t max_first_home_node_count_ = 0;  // The other nodes form the shed reserve.
 };
 
 }  // namespace
