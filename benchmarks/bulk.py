@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from benchmarks.neighbours import Results, run_fio
 from benchmarks.systems import run_cluster
@@ -14,6 +15,15 @@ from harness.commands import BINARY, run_program
 from harness.ports import reserve_ports
 from harness.sustained_load import GIB, MIB, Load, simulate_imports, simulate_load
 
+IMPORT_OPTIONS: dict[str, Any] = {"rw": "write", "bs": "1M", "iodepth": 16, "size": "160M"}
+
+
+def measure_device_rate(directory: Path) -> float:
+    """Return the MiB/s of six sequential writers whose writes are direct and synced."""
+    options = {"ioengine": "io_uring", "directory": directory, "direct": 1, "sync": "dsync"}
+    options |= {"numjobs": 6, "group_reporting": 1, "unlink": 1, "overwrite": 1}
+    return float(run_fio(None, 16, **IMPORT_OPTIONS, **options)["bw_bytes"]) / MIB
+
 
 def measure_real_imports(binary: Path, _seed: int) -> Results:
     """Six clients overwrite 160 MiB each, which exceeds their scaled backlog bound.
@@ -21,18 +31,21 @@ def measure_real_imports(binary: Path, _seed: int) -> Results:
     The volumes have the size of a disk, so that their first homes lie on different disks.
     """
     settings = {"manager.max_offloaded_size": "128M", "node.cache_size": "256M"}
+    results = {}
     with (
         reserve_ports() as port,
         run_cluster(port, settings, binary, nodes=10, disks_per_node=4) as cluster,
         ThreadPoolExecutor(6) as pool,
     ):
+        results["MiB/s of the host's device"] = measure_device_rate(cluster.directory)
         uris = [cluster.create_volume(f"volume{index}", "800G") for index in range(6)]
-        jobs = list(pool.map(partial(run_fio, rw="write", bs="1M", iodepth=16, size="160M"), uris))
-    seconds = max(job["runtime"] for job in jobs) / 1000
-    return {
-        "MiB/s": sum(job["io_bytes"] for job in jobs) / MIB / seconds,
-        "Longest write, s": max(job["clat_ns"]["max"] for job in jobs) / 1e9,
-    }
+        for interval in ("first", "next"):
+            jobs = list(pool.map(partial(run_fio, **IMPORT_OPTIONS), uris))
+            seconds = max(job["runtime"] for job in jobs) / 1000
+            size = sum(job["io_bytes"] for job in jobs)
+            results[f"MiB/s in the {interval} 30 s"] = size / MIB / seconds
+        results["Longest write of the latter, s"] = max(job["clat_ns"]["max"] for job in jobs) / 1e9
+    return results
 
 
 def measure_empty_image(binary: Path, _seed: int) -> Results:
@@ -57,7 +70,8 @@ LOADS = {
 }
 SITUATIONS: dict[str, Callable[[Path, int], Results]] = {
     "import": partial(simulate_imports, 1, 24, ()),
-    "many-imports": partial(simulate_imports, 36, 20, ()),
+    "many-imports": partial(simulate_imports, 36, 30, ()),
+    "many-imports-on-120-servers": partial(simulate_imports, 180, 30, ("--nodes", 120)),
     **{name: partial(simulate_load, load) for name, load in LOADS.items()},
     "real-imports": measure_real_imports,
     "empty-image": measure_empty_image,

@@ -23,9 +23,10 @@ Results = dict[str, float]
 Write = tuple[int, int, int, int]
 
 
-def run_fio(uri: str, seconds: int = SECONDS, **options: object) -> JsonObject:
+def run_fio(uri: str | None, seconds: int = SECONDS, **options: object) -> JsonObject:
     """Return the statistics of one job. Sizes default to 4 KiB and the depth to 1."""
-    options = {"ioengine": "nbd", "uri": uri, "runtime": seconds, "time_based": 1, **options}
+    engine_options = {"ioengine": "nbd", "uri": uri} if uri else {}
+    options = {**engine_options, "runtime": seconds, "time_based": 1, **options}
     options |= {"randrepeat": 0, "norandommap": 1, "unified_rw_reporting": 1}
     arguments = (f"--{name}={value}" for name, value in options.items())
     output = run_program("fio", "--output-format=json", "--name=job", *arguments).stdout

@@ -3,12 +3,13 @@
 import argparse
 import json
 import os
+import re
 import statistics
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -44,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--loads", default="", help="regular expression for 'SCENARIO: LOAD'")
     parser.add_argument("--rounds", type=int, default=3, help="runs of each system")
     parser.add_argument("--seconds", type=float, default=10, help="measured time of each load")
     parser.add_argument("--warmup-seconds", type=float, default=3, help="unmeasured time before it")
@@ -86,7 +88,9 @@ def run_rounds(arguments: argparse.Namespace, output: IO[str]) -> None:
         starters["Ceph"] = start_ceph
 
     for index, name, system_name in product(range(arguments.rounds), arguments.scenarios, starters):
-        scenario = SCENARIOS[name]
+        loads = SCENARIOS[name].loads
+        loads = [load for load in loads if re.search(arguments.loads, f"{name}: {load}")]
+        scenario = replace(SCENARIOS[name], loads=loads)
         if system_name == "Ceph" and not scenario.runs_on_ceph:
             continue
         print(f"round {index + 1}: {name} on {system_name}", file=sys.stderr)
