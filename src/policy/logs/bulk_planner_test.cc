@@ -61,7 +61,8 @@ TEST_F(BulkPlannerTest, LogLeavesADiskThatReclaimsAnImport) {
   const VolumeId import = CreateVolume(kTiB);
   WriteFor(5min, {import}, 500, kMiB);
   const DiskId disk = *ListLogDisks(import).begin();
-  cluster_.volumes.at(import).report.GetMutable().home_disks = {{.disk = disk, .pending_bytes = kGiB}};
+  cluster_.volumes.at(import).report.GetMutable().home_disks = {
+      {.disk = disk, .pending_bytes = kGiB}};
   WriteFor(1min, {import}, 500, kMiB);
   EXPECT_FALSE(ListLogDisks(import).contains(disk));
 }
@@ -79,7 +80,8 @@ class ManyImportsTest : public BulkPlannerTest {
     for (const VolumeId id : imports_) {
       VolumeObservation& volume = cluster_.volumes.at(id);
       const ByteRange range = volume.record->runs[run_index].range;
-      volume.report.GetMutable().allocated_size = range.offset + static_cast<uint64_t>(share * range.length);
+      volume.report.GetMutable().allocated_size =
+          range.offset + static_cast<uint64_t>(share * range.length);
     }
     WriteFor(1min, imports_, 300, kMiB);
     return ApplyMoves();
