@@ -13,7 +13,7 @@ TEST_F(ManagerAssignerTest, FailoverIsBatchedAndNotRateLimited) {
   std::set<Revision> revisions;
   for (const KeyValue& entry : metadata.List("epochs/")) revisions.insert(entry.revision);
   EXPECT_GT(*revisions.begin(), initial_revision);
-  EXPECT_EQ(revisions.size(), 3);
+  EXPECT_EQ(revisions.size(), 1);
 }
 
 TEST_F(ManagerAssignerTest, EpochPagesHoldTheEpochOfEveryVolume) {
