@@ -26,6 +26,7 @@ HEADER = [
     "p99 under 20 ms from, s",
     "Reads over 20 ms, %",
     "Median read p99, ms",
+    "Longest write, s",
     "Longest unaffected request, s",
 ]
 
@@ -72,6 +73,7 @@ def summarize_rows(rows: list[Row]) -> list[str | float]:
         find_recovery_seconds(rows) or "never",
         get_slow_percent(copy_rows),
         statistics.median(row["read_p99_ms"] for row in copy_rows),
+        max(row["write_max_ms"] for row in rows) / 1000,
         max(row["unaffected_max_ms"] for row in rows) / 1000,
     ]
 

@@ -156,11 +156,13 @@ async def check_rebalancing(context: Context) -> None:
 
     async def is_rebalanced() -> bool:
         free_bytes: dict[bool, int] = defaultdict(int)
+        capacity_bytes: dict[str, int] = defaultdict(int)
         listing = await context.hosts.query_json("disk", "list") or {"disks": []}
         for disk in listing["disks"]:
             is_added = context.hosts.racks.get(disk["node"]) == "added"
             free_bytes[is_added] += disk["capacity_bytes"] - disk["placed_bytes"]
-        server_bytes = context.status["capacity"]["repair_reserve_bytes"]
+            capacity_bytes[disk["node"]] += disk["capacity_bytes"]
+        server_bytes = max(capacity_bytes.values(), default=0)
         return bool(free_bytes and free_bytes[True] <= free_bytes[False] + server_bytes)
 
     is_kept = await wait_until(is_rebalanced, RECOVERY_SECONDS)

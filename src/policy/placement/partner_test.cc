@@ -176,6 +176,31 @@ TEST_F(RepairReserveTest, VolumesLeaveTheSpaceOfOneServer) {
   EXPECT_TRUE(MakeRunPlacer(config_, cluster_, plan_)(record));
 }
 
+TEST_F(RepairReserveTest, EveryServerOfAFullClusterOfEighteenCanBeRepaired) {
+  StartRacks(3, 6);
+  const RunPlacer place_runs = MakeRunPlacer(config_, cluster_, plan_);
+  for (VolumeId id = 1;; ++id) {
+    VolumeRecord record{.id = id, .size = kNodeCapacity / 8};
+    const auto runs = place_runs(record);
+    if (!runs) break;
+    record.runs = *runs;
+    cluster_.volumes[id].record = record;
+  }
+  for (const auto& [node, observation] : cluster_.nodes) {
+    std::vector<DiskId> lost_disks;
+    for (uint32_t index = 0; index < kDiskCount; ++index) lost_disks.push_back({node, index});
+    size_t home_count = 0;
+    VisitRuns([&](const RunPlacement& run) {
+      home_count += std::ranges::count(run.disks, node, &DiskId::node);
+    });
+    policy_ = MakePowerPolicy(config_);
+    policy_->UpdatePlan(cluster_);
+    const std::vector<HomeMove> moves = policy_->PlanMoves(cluster_, lost_disks);
+    const auto is_repair = [&](const HomeMove& move) { return move.source->node == node; };
+    EXPECT_EQ(std::ranges::count_if(moves, is_repair), home_count) << node;
+  }
+}
+
 TEST_F(RepairReserveTest, SmallClusterCanBeFilled) {
   StartRacks(2, 3);
   EXPECT_TRUE(MakeRunPlacer(config_, cluster_, plan_)({.id = 1, .size = kNodeCapacity / 10 * 29}));

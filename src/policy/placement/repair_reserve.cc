@@ -7,7 +7,11 @@
 namespace spindown {
 
 uint64_t ComputeRepairReserve(const PolicyConfig& config, const ClusterObservation& cluster) {
-  constexpr size_t kMinNodeCount = 8;
+  // The reserve is at most an eighth of all space. It gathers on the servers that were filled last,
+  // and neither the lost server nor the other home of a run can take its copy. The capacity of two
+  // servers suffices in that case too.
+  constexpr size_t kNodesPerReservedNode = 8;
+  constexpr size_t kMaxReservedNodeCount = 2;
   size_t node_count = 0;
   uint64_t max_capacity = 0;
   for (const auto& [id, node] : cluster.nodes) {
@@ -19,7 +23,8 @@ uint64_t ComputeRepairReserve(const PolicyConfig& config, const ClusterObservati
     ++node_count;
     max_capacity = std::max(max_capacity, capacity);
   }
-  return config.reserves_repair_space && node_count >= kMinNodeCount ? max_capacity : 0;
+  if (!config.reserves_repair_space) return 0;
+  return max_capacity * std::min(node_count / kNodesPerReservedNode, kMaxReservedNodeCount);
 }
 
 }  // namespace spindown

@@ -7,8 +7,8 @@
 
 namespace spindown {
 
-// The free space that new volumes must leave: the capacity of the largest server. It is 0 in a
-// small cluster, where it would be a large share of all space.
+// The free space that new volumes must leave: twice the capacity of the largest server. It is less
+// in a small cluster, where that would be a large share of all space.
 uint64_t ComputeRepairReserve(const PolicyConfig& config, const ClusterObservation& cluster);
 
 }  // namespace spindown
