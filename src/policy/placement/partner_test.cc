@@ -44,6 +44,13 @@ class PartnerTest : public PolicyFixture {
     }
   }
 
+  static std::vector<DiskId> ListNodeDisks(NodeId node) {
+    std::vector<DiskId> disks;
+    disks.reserve(kDiskCount);
+    for (uint32_t index = 0; index < kDiskCount; ++index) disks.push_back({node, index});
+    return disks;
+  }
+
   // Returns the bytes that the repair of `lost_disks` copies to each disk.
   std::map<DiskId, uint64_t> PlanRepair(const std::vector<DiskId>& lost_disks) {
     std::map<DiskId, uint64_t> sizes;
@@ -124,15 +131,31 @@ TEST_F(PartnerTest, RepairOfAnyServerHasFourTargetsWithEightDisksEach) {
     for (const DiskId disk : run.disks) nodes.insert(disk.node);
   });
   for (const NodeId node : nodes) {
-    std::vector<DiskId> lost_disks;
-    lost_disks.reserve(kDiskCount);
-    for (uint32_t index = 0; index < kDiskCount; ++index) lost_disks.push_back({node, index});
+    const std::vector<DiskId> lost_disks = ListNodeDisks(node);
     cluster_.nodes.at(node).power_state = NodePowerState::kFailed;
     const uint64_t run_size = AlignUp(kHomeCapacity / 32, kGiB);
     ExpectBoundedSizes(PlanRepair(lost_disks), (kNodeCapacity / 32) + run_size,
                        (kNodeCapacity / 4) + run_size);
     cluster_.nodes.at(node).power_state = NodePowerState::kOn;
   }
+}
+
+TEST_F(PartnerTest, RepairOfAServerGivesServingDisksHalfOfAShare) {
+  StartRacks(4, 30);
+  FillCluster(0.78, 600 * kGiB);
+  RunFor(kStep);
+  std::set<NodeId> serving_nodes;
+  for (const auto& [id, volume] : cluster_.volumes) {
+    if (volume.record->volume_class == VolumeClass::kArchive) continue;
+    for (const DiskId disk : ListDisks(id, 0)) serving_nodes.insert(disk.node);
+  }
+  const std::vector<DiskId> lost_disks = ListNodeDisks(*serving_nodes.begin());
+  cluster_.nodes.at(lost_disks[0].node).power_state = NodePowerState::kFailed;
+  std::map<DiskId, uint64_t> sizes = PlanRepair(lost_disks);
+  std::erase_if(sizes,
+                [&](const auto& entry) { return !serving_nodes.contains(entry.first.node); });
+  ExpectBoundedSizes(sizes, (kNodeCapacity / 64) + AlignUp(kHomeCapacity / 32, kGiB),
+                     kNodeCapacity / 4);
 }
 
 TEST_F(PartnerTest, RepairOfADiskHasTwoTargets) {
@@ -187,8 +210,7 @@ TEST_F(RepairReserveTest, EveryServerOfAFullClusterOfEighteenCanBeRepaired) {
     cluster_.volumes[id].record = record;
   }
   for (const auto& [node, observation] : cluster_.nodes) {
-    std::vector<DiskId> lost_disks;
-    for (uint32_t index = 0; index < kDiskCount; ++index) lost_disks.push_back({node, index});
+    const std::vector<DiskId> lost_disks = ListNodeDisks(node);
     size_t home_count = 0;
     VisitRuns([&](const RunPlacement& run) {
       home_count += std::ranges::count(run.disks, node, &DiskId::node);

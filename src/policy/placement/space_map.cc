@@ -493,10 +493,16 @@ size_t SpaceMap::GetVolumePartnerCount(const HomeRequest& request) const {
 
 // True if the disk has its part of what its node may receive, or client reads would slow a repair.
 bool SpaceMap::IsSaturated(DiskId disk, const Query& query) const {
-  return query.is_repair && (nodes_[disk.node].disks[disk.index].usage.incoming_size >=
-                                 query.max_incoming_size / kRepairStripeWidth ||
-                             model_.decisions.sleep.disks[disk].read_rate >
-                                 kMaxRepairTargetLoad * model_.disk_costs.min_read_rate);
+  if (!query.is_repair) return false;
+  // Beside reads and reclaim, a disk copies at 0.6 times the rate. That matters only for the long
+  // repair of a server; for that of a disk, further targets would cost more than they gain.
+  const bool has_half_share =
+      model_.HasLastHomes(model_.nodes[disk.node]) &&
+      static_cast<double>(query.max_incoming_size) > model_.disk_costs.mean_capacity;
+  const uint64_t max_size = query.max_incoming_size / kRepairStripeWidth / (has_half_share ? 2 : 1);
+  return nodes_[disk.node].disks[disk.index].usage.incoming_size >= max_size ||
+         model_.decisions.sleep.disks[disk].read_rate >
+             kMaxRepairTargetLoad * model_.disk_costs.min_read_rate;
 }
 
 // True if a further copy to a disk with at least that `fit` would prolong the repair.
