@@ -116,8 +116,6 @@ Task<> LoadDriver::MeasureRequest(WorkloadRequest request) {
   bool has_succeeded = false;
   if (request.is_write) {
     has_succeeded = (co_await WriteRange(request.volume_index, request.range)).has_value();
-  } else if (parity_.IsAffected(request.volume_index)) {
-    has_succeeded = co_await parity_.Read(request.volume_index, request.range);
   } else {
     last_read_times_[request.volume_index] = clock_.GetTime();
     const ReadOutcome outcome = co_await ReadRange(request.volume_index, request.range);

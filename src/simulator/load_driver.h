@@ -12,7 +12,6 @@
 #include "simulator/measurement/latency_recorder.h"
 #include "simulator/measurement/read_checker.h"
 #include "simulator/monitored_load.h"
-#include "simulator/parity_prototype.h"
 #include "workload/workload.h"
 
 namespace spindown {
@@ -51,10 +50,7 @@ class LoadDriver final : public MonitoredLoad {
   Task<ReadOutcome> ReadRange(uint32_t volume_index, ByteRange range);
 
   // Excludes the volume from RequestStatistics::max_unaffected_latency.
-  void MarkAffected(VolumeId volume) {
-    affected_volumes_.insert(volume);
-    parity_.RecordFault(volume);
-  }
+  void MarkAffected(VolumeId volume) { affected_volumes_.insert(volume); }
 
   uint64_t issued_count() const override { return issued_count_; }
   uint64_t outstanding_count() const { return outstanding_count_; }
@@ -87,7 +83,6 @@ class LoadDriver final : public MonitoredLoad {
   std::map<uint32_t, uint64_t> failed_read_counts_;
   std::set<VolumeId> affected_volumes_;
   RequestStatistics recent_statistics_;
-  ParityPrototype parity_{cluster_, *this, checker_};
   TaskScope requests_;
 };
 

@@ -1,7 +1,6 @@
 #include "policy/sleep/node_planner.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace spindown {
 namespace {
@@ -129,28 +128,6 @@ void DemandUndrainableLoggers(const ClusterModel& model, const VolumeObservation
   }
 }
 
-// PROTOTYPE; see journal/reads-during-a-boot.md. Keeps the partners of standard volumes powered, or
-// one empty server for the parity of each eight of them.
-void DemandPrototypeServers(const ClusterModel& model, HomeDemands& result) {
-  const bool powers_partners = std::getenv("SPINDOWN_POWERED_PARTNERS") != nullptr;
-  if (!powers_partners && std::getenv("SPINDOWN_POWERED_PARITY") == nullptr) return;
-  NodeTable<bool> is_partner;
-  for (const auto& [id, volume] : model.volumes) {
-    if (volume.volume_class() == VolumeClass::kArchive) continue;
-    for (const auto& [disk, footprint] : volume.layout.footprints) {
-      is_partner[disk.node] = !result.nodes[disk.node].has_last_homes;
-    }
-  }
-  size_t parity_count = DivideRoundingUp(std::ranges::count(is_partner, true), 8);
-  for (const NodeModel& node : model.nodes) {
-    const bool is_parity = !powers_partners && node.is_member && !node.has_homes() && parity_count > 0;
-    if (is_parity) --parity_count;
-    if (is_parity || (powers_partners && is_partner[node.id])) {
-      result.demands.Raise(node.id, NodeDemand::kSecondHome);
-    }
-  }
-}
-
 }  // namespace
 
 HomeDemands NodePlanner::PlanNodeDemands(const ClusterModel& model) {
@@ -184,7 +161,6 @@ HomeDemands NodePlanner::PlanNodeDemands(const ClusterModel& model) {
     homes.has_lasting_volume = needs.has_lasting_volume;
     homes.resident_size = needs.resident_size;
   }
-  DemandPrototypeServers(model, result);
   for (const VolumeModel* volume : model.updated_volumes) {
     if (volume->has_regular_report && model.uses_summaries) continue;
     DemandUnverifiedHomes(model, *volume, result);
