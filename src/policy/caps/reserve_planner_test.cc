@@ -89,9 +89,23 @@ TEST_F(BootBudgetTest, BootsSpendABudgetThatSurvivesAChangeOfLeader) {
   EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);
 }
 
-TEST_F(BootBudgetTest, DiskOfAReserveServerSpinsOnlyWhileItsBudgetIsOverdrawn) {
+TEST_F(BootBudgetTest, OverdrawnReserveServerStaysPoweredInStandbyOffPeak) {
   read_rates_[FindReserveVolume()] = 1;
   RunFor(2min);
+  const DiskId disk{FindNode("shed reserve"), 0};
+  cluster_.nodes.at(disk.node).record.boot_id += 6;
+  GetDisk(disk).state = DiskState::kIdle;
+  read_rates_ = {{1, 1000}};
+  RunFor(30min);
+  EXPECT_TRUE(IsPowered(disk.node));
+  EXPECT_EQ(GetDisk(disk).state, DiskState::kStandby);
+}
+
+TEST_F(BootBudgetTest, DiskOfAReserveServerSpinsAtThePeakOnlyWhileItsBudgetIsOverdrawn) {
+  for (int count = 0; count < 2; ++count) {
+    read_rates_[FindReserveVolume()] = 1;
+    RunFor(5min);
+  }
   const DiskId disk{FindNode("shed reserve"), 0};
   const auto get_state_after_boots = [&](BootId boot_count) {
     cluster_.nodes.at(disk.node).record.boot_id += boot_count;

@@ -153,8 +153,9 @@ std::optional<EnergyCause> FindSpinCause(const ClusterModel& model, const DiskMo
   if (model.kind == PolicyKind::kAlwaysOn) use.AddCause(kSettings);
   // Until its budget is overdrawn, a server that is not permanent may power off and stop it anyway.
   // The budget of any disk counts, or they would overdraw in turn and never release the server.
+  // Off-peak, its next catch-up can wait for the budget, so it repays that in standby.
   const NodeModel& node = model.nodes[disk.id.node];
-  const bool stays_powered = model.IsPermanent(node) || node.GetBootCredit() < 0;
+  const bool stays_powered = model.IsPermanent(node) || (model.is_busy && node.GetBootCredit() < 0);
   if (model.kind == PolicyKind::kAdaptive && disk.must_keep_spinning() && stays_powered) {
     use.AddCause(kCycleBudget);
   }
