@@ -274,7 +274,7 @@ class OfficePeak:
 
         self._run_phase(
             "Leader failover",
-            partial(wait_until, is_command_served),
+            partial(wait_until, is_command_served, poll_interval_seconds=0.1),
             ["the new leader serves a command"],
         )
 
