@@ -89,12 +89,12 @@ These are open.
 - `SuspendHomeNode` selects its damaged machine under a narrower condition than in 0.3.0.
 - The fault simulation runs no snapshot schedule; it issues the same operation directly.
 
-## Corrections after the last 30,000 seeds of development
+## Corrections before release 0.4.0
 
 | Check | What was wrong | Replacement |
 | --- | --- | --- |
 | A hard cap holds once it is met | A plan takes up to 300 ms. The checker took one that had started before the cap for the cap's plan (seeds 140001638 and 140008415 of `5d23f3b`). A trace showed that the first plan with the cap powered a server off. | It waits for a plan that has started since the leader knew the cap, as `power cap` does. |
 | At most 16 open streams | The new clusters of 16 and 24 servers have logs for a volume's 12 groups of up to four pairs. A first guess of 20, from the pairs of a bulk writer, was wrong. | Still 16 with up to 8 servers; in the new clusters 52, the bound of the product |
 
-New in the seeds: several partners (4%), `volume set-replicas`, a probe that requires full clusters to refuse a write, and a checker for the order of overlapping
+New in the seeds: 16 or 24 servers (4%), whose disks are small enough for several partners unless they have racks or thin volumes, which rightly ran out of space; `volume set-replicas`; a probe that requires full clusters to refuse a write; and a checker for the order of overlapping
 writes. That checker catches `accept-successor-early` in 56 of 200 seeds, and `resend-replaced-sectors`, which only a unit test had caught, in 10.

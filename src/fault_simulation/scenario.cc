@@ -117,8 +117,8 @@ Scenario DrawScenario(Random& random) {
   }
   if (Random(Random(random)() + 45).DrawBernoulli(kThinProbability)) {
     scenario.cluster.config.policy.overcommit_ratio = 3;
-  } else if (has_several_partners) {
-    // Thin volumes would fill such disks, and rightly refuse writes.
+  } else if (has_several_partners && scenario.cluster.racks.empty()) {
+    // Such disks would leave no space for thin volumes, or for all copies in a small rack.
     scenario.cluster.config.disk.capacity -= kHomeRegionSize - kSmallHomeRegionSize;
   }
   // Without room for their stores, writes would rightly be refused for good.
