@@ -98,3 +98,6 @@ These are open.
 
 New in the seeds: 16 or 24 servers (4%), whose disks are small enough for several partners unless they have racks or thin volumes, which rightly ran out of space; `volume set-replicas`; a probe that requires full clusters to refuse a write; and a checker for the order of overlapping
 writes. That checker catches `accept-successor-early` in 56 of 200 seeds, and `resend-replaced-sectors`, which only a unit test had caught, in 10.
+
+The whole set of mutations ran again, partly at `5d23f3b` and partly at `0c99dc8`, and every one was caught. `skip-fence` had stopped compiling and was repaired.
+A model that did not write them judged both replacements sound, by reading. It also took 20 for the bound, and suggested the distinction by size that the check now has.

@@ -112,3 +112,5 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 | 70,000, from 120,000,000, 123,000,000 and 124,000,000 | 1 [lost part of a snapshot](bugs/torn-snapshot-slot.md), 1 had a [delayed power-off](bugs/open/power-limits.md), 2 were [faults of the checker](checker-corrections.md), and in 8 [an incremental plan differed](bugs/incremental-plan-differs.md) |
 | 6,000 from 130,000,000 | In 2 an incremental plan differed, before its fix |
 | 9,000 from 131,000,000, with thin volumes and direct reclaim | 1 was a fault of the status checker |
+| 16,000 from 132,000,000 | None |
+| About 13,000 from 140,000,000, at `5d23f3b` | 2 were [faults of the cap checker](checker-corrections.md#corrections-before-release-040), and 3 [missed a deadline](bugs/open/seeds-miss-deadlines.md) |

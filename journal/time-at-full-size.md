@@ -240,3 +240,23 @@ The questions, none of which one host can answer:
 
 1. Do the smaller and faster leader, the rarer changes of log groups and the earlier failovers bring the five remaining control figures within their targets?
 2. What do the gateways' restricted certificates and etcd's proxies cost with 99 gateways?
+
+The same machines' sizes, seed and schedule, with 15,000 first snapshots instead of twice the load. 43 cores were stolen. The build was `0c99dc8` with `-O2`.
+No request failed, and no read was stale. The changes were not run one by one.
+
+| | Third run | Fourth run | Target |
+| --- | --- | --- | --- |
+| The machine's loss, s | 3.1 | 2.5, polled five times as often | 3 |
+| Leader failover, s | 5.3 | **6.1** | 5 |
+| Shed; cold start, s | 11.9; 48 | 12.1; 35 | 20; 90 |
+| `status`; median and longest, s | 0.30; 0.70 | 0.21; 0.81, during the machine's loss | 0.3 |
+| First snapshots/s | Not measured | 368 | 100 |
+| The leader's cores in seconds 120 to 240, and MiB | 0.44; 845 | 0.34; **614** | 0.5; 512 |
+| etcd's cores in that time, and from the machine's loss to second 660 | 1.5; 1.7 | 0.83; 1.1 | 1 |
+| Cores of etcd's proxies | | 0.01 | |
+| µs for a request in that time | 448 | 427 | 300 |
+| Handovers in ten minutes | 3,928 | 1,846 | |
+
+- Of the leader's failover, the election took 1.1 s, the load 3.9 s and the first reports 0.5 s. The volumes were 2.3 s of the load, beside the TLS handshakes of 594 nodes, and 16 other steps ran in sequence.
+- After the cold start, without any client, the leader had 603 MiB, against 451 on one host. 560 were in mimalloc's segments, of which 22 were zero pages.
+- The first snapshots of half of the volumes, at the peak, raised the p99 from the send to 134 ms for reads and 192 for writes. Two gateways each reported a broken link then, and two volumes failed over without an injected fault.

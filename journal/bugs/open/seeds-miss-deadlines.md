@@ -25,4 +25,12 @@ In the third, the volume keeps committing records and replacing streams, while t
 Later changes altered the executions of those three seeds too, and they are in `regression_seeds.txt`. 124001494 and 124024586 were
 [faults of the checker](../../checker-corrections.md#replaced-checks), and probably 106028817 had the cause of the first.
 
-**Test.** No seed is known to fail now.
+Three of about 13,000 seeds missed a deadline at `5d23f3b`:
+
+| Seed | What the trace shows |
+| --- | --- |
+| 140005125 | A manager that was cut off from etcd held a gateway's request to retain a connection for 33 s. That gateway had been killed meanwhile, so the connection stayed listed, and a revert was refused. `volume fence` ends that, as the error says. |
+| 140008600 | In a partition, a fallback pair had a disk that never completed the append, probably in a stuck spin-up. A manager waits 45 s for a spin-up, and the check allows 40. |
+| 140012755 | A partition with snapshots and logs of 64 KiB: two logs are full, and a home that their reclaim needs is unreachable. |
+
+**Test.** None, because every change of the code alters the execution of a seed.
