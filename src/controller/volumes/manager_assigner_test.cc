@@ -16,6 +16,24 @@ TEST_F(ManagerAssignerTest, FailoverIsBatchedAndNotRateLimited) {
   EXPECT_EQ(revisions.size(), 1);
 }
 
+TEST_F(ManagerAssignerTest, FailoverThatExceedsOneTransactionIsSplit) {
+  constexpr size_t kVolumeCount = 1100;
+  std::vector<Future<Result<VolumeId>>> creations;
+  while (creations.size() < kVolumeCount) {
+    creations.push_back(GetLeader().CreateVolume({fmt::format("v{}", creations.size()), kMiB}));
+  }
+  for (const auto& creation : creations) ASSERT_TRUE(Await(creation));
+  GetServer(1).Crash();
+  ASSERT_TRUE(world.RunUntil([&] { return GetServer(2).reports.size() == kVolumeCount; }, 3s));
+  std::set<Revision> revisions;
+  for (const KeyValue& entry : metadata.List("epochs/")) revisions.insert(entry.revision);
+  EXPECT_EQ(revisions.size(), 2);
+  for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+    const auto page = PeekRecord<EpochPageRecord>(metadata, volume / EpochPageRecord::kVolumeCount);
+    ASSERT_EQ(page.record.epochs.at(volume % EpochPageRecord::kVolumeCount), 2) << volume;
+  }
+}
+
 TEST_F(ManagerAssignerTest, EpochPagesHoldTheEpochOfEveryVolume) {
   for (int index = 0; index < 300; ++index) CreateVolume(fmt::format("v{}", index));
   ReplaceLeader();
