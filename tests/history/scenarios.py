@@ -129,11 +129,9 @@ async def fill_cluster(context: Context) -> None:
     capacity = (await require_all_copies(context))["capacity"]
     free_bytes = capacity["total_bytes"] - capacity["placed_bytes"]
     is_kept = 0 < capacity["repair_reserve_bytes"] <= free_bytes
+    is_kept &= not capacity["unrepairable_nodes"]
     context.recorder.record_observation("repair-reserve", is_kept, str(capacity))
     placed_bytes = await get_placed_bytes(context)
-    # See journal/bugs/open/repair-reserve-is-unusable.md.
-    for node in capacity["unrepairable_nodes"]:
-        del placed_bytes[node]
     await destroy_nodes(context, [max(placed_bytes, key=placed_bytes.__getitem__)], False)
     status = await require_all_copies(context)
     is_kept = status["repair"]["unplaced_bytes"] == 0
