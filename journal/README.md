@@ -11,6 +11,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [A leader for 30,000 volumes](leader-at-scale.md)
 - [Incremental plans](incremental-plans.md)
 - [The leader's messages, takeover, status and memory](leader-traffic.md)
+- [The leader's copy of each volume: memory, takeover and status](leader-memory.md)
 - [Failover of a manager together with the leading controller](leader-failover.md)
 - [A busy leader keeps its term](term-renewal.md)
 - [Nodes, gateways and etcd with 30,000 attached volumes](nodes-at-scale.md)

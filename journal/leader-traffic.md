@@ -127,3 +127,5 @@ A new leader has 655 MiB instead of 764. It also decodes changed states one at a
 | A home of the leader's own, with only the ID, the disk, the boot and flags. The stored struct cannot be packed, because a field's position is its number. | 85 |
 | Records and reports that the loop and the policy share, immutable | 90 |
 | One `SpaceMap`, whose usage of each volume is derived from its layout | 55 |
+
+[The next entry](leader-memory.md) has what was built.

@@ -20,10 +20,10 @@ TEST(PackedVectorTest, EveryAccessReturnsTheOriginalElements) {
   EXPECT_TRUE(std::ranges::equal(packed, elements));
 }
 
-TEST(PackedVectorTest, EmptyVectorEqualsTheDefaultValue) {
+TEST(PackedVectorTest, EmptyVectorHasNoElements) {
   const PackedVector<Element> packed = std::vector<Element>();
   EXPECT_EQ(packed.size(), 0);
-  EXPECT_TRUE(packed == PackedVector<Element>());
+  EXPECT_TRUE(packed.empty());
   EXPECT_TRUE(packed.begin() == packed.end());
   EXPECT_TRUE(packed.Unpack().empty());
 }

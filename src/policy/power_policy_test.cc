@@ -200,8 +200,9 @@ TEST_F(PowerPolicyTest, SteepRiseOfWritesSplitsLogGroupWithinTwoReports) {
   RunFor(1min);
   ASSERT_EQ(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
   for (int report_index = 0; report_index < 2; ++report_index) {
-    for (auto& [id, volume] : cluster_.volumes)
+    for (auto& [id, volume] : cluster_.volumes) {
       volume.report.GetMutable().counters.written_bytes += 300 * kMiB;
+    }
     RunFor(kStep);
   }
   EXPECT_NE(plan_.volumes.at(volumes[0]).log_pairs, plan_.volumes.at(volumes[1]).log_pairs);
@@ -229,8 +230,9 @@ TEST_F(PowerPolicyTest, SteepRiseOfSmallWritesSpreadsLogGroupsOverRacks) {
   for (int count = 0; count < 3; ++count) CreateVolume(48 * kTiB);
   RunFor(1min);
   for (int report_index = 0; report_index < 2; ++report_index) {
-    for (auto& [id, volume] : cluster_.volumes)
+    for (auto& [id, volume] : cluster_.volumes) {
       volume.report.GetMutable().counters.write_count += 30'000;
+    }
     RunFor(kStep);
   }
   std::set<std::string> racks;

@@ -119,7 +119,9 @@ RepairDemands::Shares RepairDemands::ListShares(const VolumeRecord& volume) {
 
 void RepairDemands::AddShares(const Shares& shares, int sign) {
   const auto add_to_entry = [sign](auto& totals, auto key, auto value) {
-    if ((totals[key] += sign * value) == 0) totals.erase(key);
+    auto& total = totals[key];
+    total += sign * value;
+    if (total == 0) totals.erase(key);
   };
   for (const Share& share : shares) {
     Node& demand = nodes[share.node];

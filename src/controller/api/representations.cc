@@ -26,8 +26,9 @@ struct JsonMember {
 ApiJson MakeObject(std::initializer_list<JsonMember> members) {
   ApiJson::object_t object;
   object.reserve(members.size());
-  for (const JsonMember& member : members)
+  for (const JsonMember& member : members) {
     object.emplace_back(member.name, std::move(member.value));
+  }
   return object;
 }
 

@@ -10,6 +10,9 @@ namespace spindown {
 namespace {
 
 constexpr Duration kFollowInterval = 3s;
+// A scan is long while many volumes are unhealthy. It then caches little, and delays their
+// recovery.
+constexpr int kFollowPauseFactor = 9;
 
 // The records of such a stream count without a VolumeChange::kObservation.
 bool HasStreamInOneRack(const ClusterState& cluster, const VolumeEntry& volume) {
@@ -92,13 +95,16 @@ Task<Result<VolumeSummary>> VolumeSummarizer::SummarizeVolumes() {
 }
 
 Task<> VolumeSummarizer::FollowChanges(Clock& clock) {
-  for (;; co_await clock.SleepFor(kFollowInterval)) {
+  for (Duration scan_time{};;
+       co_await clock.SleepFor(std::max(kFollowInterval, kFollowPauseFactor * scan_time))) {
+    const TimePoint start_time = clock.GetTime();
     const Leader* const leader = controller_.leader();
     if (leader != nullptr && leader->cluster().volumes().size() >= min_cached_volume_count_) {
       std::ignore = co_await SummarizeVolumes();
     } else if (leader == nullptr) {
       ClearVolumes();
     }
+    scan_time = clock.GetTime() - start_time;
   }
 }
 
@@ -114,8 +120,9 @@ void VolumeSummarizer::SetInput(Input<Value>& input, Value value) {
 
 void VolumeSummarizer::UpdateInputs(const Leader& leader) {
   const ClusterState& cluster = leader.cluster();
-  if (std::exchange(term_id_, leader.store().leader().term_id) != leader.store().leader().term_id)
+  if (std::exchange(term_id_, leader.store().leader().term_id) != leader.store().leader().term_id) {
     ClearVolumes();
+  }
   ++generation_;
   log_failures_ = ListLogFailures(cluster);
   SetInput(cluster_input_,

@@ -147,7 +147,11 @@ Task<Result<>> MetadataMirror::UpdateCopy(std::string_view prefix, Copy& copy) {
 // volume also writes the VolumeCounterRecord.
 Task<Result<std::vector<std::string>>> MetadataMirror::ListShardPrefixes(std::string_view prefix,
                                                                          const Copy& copy) {
-  if (copy.entries.size() <= kMinShardSize) co_return std::vector{std::string(prefix)};
+  // Each request has a fixed cost too, and only the states usually have several pages of changes.
+  const bool prefers_shards = copy.completion || prefix == VolumeState::kKeyPrefix;
+  if (!prefers_shards || copy.entries.size() <= kMinShardSize) {
+    co_return std::vector{std::string(prefix)};
+  }
   const auto counter = co_await GetRecordOrDefault<VolumeCounterRecord>(store_, std::string());
   if (!counter) co_return ForwardError(counter);
   const uint64_t last_id =

@@ -11,8 +11,9 @@ TEST_F(LogPlannerTest, NextPolicyKeepsTheManagersAndLogPairsOfEveryVolume) {
   for (int count = 0; count < 96; ++count) read_rates_[CreateVolume(400 * kGiB)] = 10;
   const auto run_with_writes = [&](Duration duration) {
     for (; duration > 0s; duration -= kStep) {
-      for (auto& [id, volume] : cluster_.volumes)
+      for (auto& [id, volume] : cluster_.volumes) {
         volume.report.GetMutable().counters.write_count += 5 * id * 2;
+      }
       RunFor(kStep);
     }
   };
@@ -45,8 +46,9 @@ TEST_F(LogPlannerTest, HundredsOfLightWritersShareOneGroup) {
   StartCluster(12, 12);
   for (int count = 0; count < 600; ++count) CreateVolume(kGiB);
   for (Duration elapsed{}; elapsed < 5min; elapsed += kStep) {
-    for (auto& [id, volume] : cluster_.volumes)
+    for (auto& [id, volume] : cluster_.volumes) {
       volume.report.GetMutable().counters.write_count += 10;
+    }
     RunFor(kStep);
   }
   EXPECT_EQ(plan_.roles.log_groups.size(), 1);
@@ -62,7 +64,8 @@ TEST_F(LogPlannerTest, GroupOfManyVolumesRarelyReplacesAMemberAndKeepsOnePair) {
     const std::vector<LogPair> previous_pairs = plan_.volumes.at(id).log_pairs;
     // A member with a home costs more than an empty disk.
     VolumeObservation& volume = cluster_.volumes.at(id);
-    volume.record.GetMutable().runs.front().disks.front() = plan_.roles.log_groups.at(0).disks.at(0);
+    volume.record.GetMutable().runs.front().disks.front() =
+        plan_.roles.log_groups.at(0).disks.at(0);
     ++volume.change_count;
     RunFor(kStep);
     if (plan_.volumes.at(id).log_pairs == previous_pairs) continue;

@@ -65,8 +65,9 @@ class GrowthPlanner {
       const RunPlacement& run = volume.record->runs[index];
       if (!IsMoving(volume, index)) {
         for (const DiskId disk : run.disks) {
-          if (sources_.contains(disk))
+          if (sources_.contains(disk)) {
             sources_[disk].candidates.push_back({&*volume.record, index});
+          }
         }
         continue;
       }

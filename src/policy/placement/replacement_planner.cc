@@ -91,8 +91,9 @@ class ReplacementPlanner {
     const size_t partner_count = GetPartnerCount(model_);
     if (partner_count == 1) return UINT64_MAX;
     uint64_t size = space_.SumIncomingSizes();
-    for (const PendingRun& run : runs)
+    for (const PendingRun& run : runs) {
       size += run.volume->record->runs[run.index].GetReservedSize();
+    }
     return std::max(size / partner_count,
                     static_cast<uint64_t>(model_.disk_costs.mean_capacity / 2));
   }
