@@ -23,6 +23,7 @@ constexpr Duration kRetryDelay = 200ms;
 // IDs fits in one page, so all shards together cost one scan, which several cores share.
 constexpr uint64_t kMinShardSize = 1000;
 constexpr uint64_t kMaxShardCount = 256;
+// With the other three lists, this leaves one of the eight connections to etcd for other requests.
 constexpr size_t kConcurrentShardCount = 4;
 
 template <typename Record>
@@ -148,8 +149,7 @@ Task<Result<>> MetadataMirror::UpdateCopy(std::string_view prefix, Copy& copy) {
 Task<Result<std::vector<std::string>>> MetadataMirror::ListShardPrefixes(std::string_view prefix,
                                                                          const Copy& copy) {
   // Each request has a fixed cost too, and only the states usually have several pages of changes.
-  const bool prefers_shards = copy.completion || prefix == VolumeState::kKeyPrefix;
-  if (!prefers_shards || copy.entries.size() <= kMinShardSize) {
+  if (prefix != VolumeState::kKeyPrefix || copy.entries.size() <= kMinShardSize) {
     co_return std::vector{std::string(prefix)};
   }
   const auto counter = co_await GetRecordOrDefault<VolumeCounterRecord>(store_, std::string());

@@ -50,6 +50,24 @@ class MetadataMirrorTest : public testing::Test {
                      MakePut("", VolumeCounterRecord{last_id_})}});
   }
 
+  void PutState(VolumeId id) {
+    last_id_ = std::max(last_id_, id);
+    Commit({.puts = {MakePut(id, VolumeState{id}), MakePut("", VolumeCounterRecord{last_id_})}});
+  }
+
+  // Like ListAndCompare, for the keys and the revisions of the states.
+  size_t ListAndCompareStates() {
+    counter_.listed_count = counter_.max_list_size = 0;
+    const MetadataMirror::Copy copy =
+        world_.RunToCompletion(mirror_.TakeRecords(VolumeState::kKeyPrefix)).value();
+    EXPECT_TRUE(std::ranges::equal(copy.entries, server_.List(std::string(VolumeState::kKeyPrefix)),
+                                   [](const auto& copied, const KeyValue& stored) {
+                                     return copied.first == stored.key &&
+                                            copied.second.revision == stored.revision;
+                                   }));
+    return counter_.listed_count;
+  }
+
   void FollowStore() {
     TaskScope following;
     following.Spawn(mirror_.FollowStore(1s));
@@ -63,7 +81,6 @@ class MetadataMirrorTest : public testing::Test {
       return std::tuple(entry.key, entry.value, entry.revision);
     };
     counter_.listed_count = 0;
-    counter_.max_list_size = 0;
     MetadataMirror::Copy copy =
         world_.RunToCompletion(mirror_.TakeRecords(VolumeRecord::kKeyPrefix)).value();
     std::vector<KeyValue> entries;
@@ -97,20 +114,20 @@ TEST_F(MetadataMirrorTest, ListReadsOnlyTheChangesSinceTheLastUpdate) {
 }
 
 TEST_F(MetadataMirrorTest, ChangesOfManyVolumesAreListedInShards) {
-  for (VolumeId id = 11; id <= 2500; ++id) PutVolume(id, "first");
+  for (VolumeId id = 1; id <= 2500; ++id) PutState(id);
   Commit({.puts = {{kRenewalKey, ""}}});
   FollowStore();
-  for (VolumeId id = 2; id <= 4100; ++id) PutVolume(id, "second");
-  EXPECT_EQ(ListAndCompare(), 4099);
+  for (VolumeId id = 2; id <= 4100; ++id) PutState(id);
+  EXPECT_EQ(ListAndCompareStates(), 4099);
   EXPECT_EQ(counter_.max_list_size, 1000);
 }
 
 TEST_F(MetadataMirrorTest, VolumeWithAFarHigherIdIsListed) {
-  for (VolumeId id = 11; id <= 1500; ++id) PutVolume(id, "first");
+  for (VolumeId id = 1; id <= 1500; ++id) PutState(id);
   Commit({.puts = {{kRenewalKey, ""}}});
   FollowStore();
-  PutVolume(UINT32_MAX, "first");
-  EXPECT_EQ(ListAndCompare(), 1);
+  PutState(UINT32_MAX);
+  EXPECT_EQ(ListAndCompareStates(), 1);
 }
 
 TEST_F(MetadataMirrorTest, UndecodableRecordIsAnError) {
