@@ -45,7 +45,7 @@ The standby's mirror held encoded records, so a new leader decoded them all, fil
 
 - **The standby decodes.** A new leader moves the records into its cache. It still completes the mirror after its election, so it never acts on older state.
 - **The changes are listed in shards of 1,000 IDs.** For each page of a filtered list, etcd reads the whole rest of the range. Shards make that one scan.
-  Between elections only the states are sharded, because a request costs etcd about 4 ms.
+  Only the states are sharded, because a request costs etcd about 4 ms. The measurements below still sharded all four kinds.
 - **The policy's thread fills the placer**, from its copy, while the loop takes the first reports. Operations on volumes wait for it.
 
 | Old and new alternately | Before | After |
@@ -79,6 +79,26 @@ A standby with a complete `Leader` and a running policy was not built: every ser
 
 A volume whose manager was late or recovering also scanned all nodes for failed logs: 100 million steps for one summary in a cold start of 1,000 nodes
 and 100,000 volumes. The summary now lists the failed logs once for each slice. That gain was not measured by itself.
+
+## At full size
+
+One run with these changes on 600 real nodes, with 99 gateways and every volume under load.
+
+| | Third run | With these changes | Target |
+| --- | --- | --- | --- |
+| The leader's MiB after the creation | 703 | 484 | |
+| After seven minutes of load | 845 | **620** | 512 |
+| A new leader's, after 6 s; later | 778; 842 | **561; 585 to 629** | 512 |
+| Leader failover, s; the load of the volumes in it | 5.3; 2.0 | **6.1**; 2.3 | 5 |
+| `status`, s | 0.30; at most 0.70 | 0.14 to 0.24; 0.81 during a machine's loss | 0.3 |
+
+**The memory misses its target by 110 MiB, and one host does not reproduce that.** With 60 nodes and all 30,000 volumes attached and written every 13 s,
+the live heap had 339 MiB and the process 435, of which `mi_collect` freed nothing. The real leader had 120 MiB more than that host's after the creation, and grew by
+135 MiB under load. Whether that is live data or sparse pages is unknown. It takes a heap profile of the leader at full size.
+
+**The failover became slower.** The likely cause is that the mirror sharded all four kinds of records, with four readers each. Sixteen readers queued for the eight connections to etcd,
+each list took about 20 round trips in sequence, and the load's small steps waited behind them. Three kinds now take one list each.
+One host cannot show the gain, because its round trips are too short.
 
 ## 100,000 volumes
 
