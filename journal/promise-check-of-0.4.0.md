@@ -55,7 +55,7 @@ All 81 selected reproductions of bugs of `d4f34c0` pass. Ten needed a second run
 Seven others were not run: four need a guest, one a thin pool, one an overlay of `/etc`, and one a build of `135e439`.
 
 **The checker can fail.** `tests/faults/test_history.py` gives it twelve wrong histories, each beside a valid twin, and corrupts a read of a real run.
-The observations of an operator, such as P3, have no such control, and no mutated binary was run.
+The observations of an operator had no such control, and no mutated binary was run. [A later review](promise-check-of-the-control-plane.md#changed-tests) added one for P3.
 
 **Fixed.** After every increase of a replica count, `status` said that the volume waited for free space, and the event said that a disk was lost.
 

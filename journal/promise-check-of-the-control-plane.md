@@ -71,3 +71,46 @@ Those of `39208dec` are in [another review](review-of-homes-hold-ranges.md). No 
 | Scenarios draw flash logs, the commit spacing and renames; new checks of epochs and outliers | Stricter. The draw of `manager.append_interval_ms` went with that setting. |
 | `test_stall_causes_no_election_and_a_hang_does` waits for the standby | Yes: only its setup changed. |
 | `reuse-volume-identity.patch` | Yes: only its context changed. |
+
+## Review from `5d23f3bb` to `53d2d4ef`
+
+Another model that wrote none of the code read the changes that can affect a promise, except for the gateway's certificate and the fault simulation.
+It found no loss, stale read, crash or deadlock. It strengthened two checks of `tests/history/` and added one unit test. No sanitizer was run,
+so the absence of data races rests on reading.
+
+| Change | Why it holds |
+| --- | --- |
+| Shared records and reports | Only the event loop assigns the policy's copy, and only between jobs. A job that modifies a record has a third copy. The one reference that spans a suspension, in `CutVolumes`, is under the volume's lock. |
+| `PackedVector` | Each reference into an element extends its temporary. The rule for giving up a copy reads only the streams and the runs, which `UnpackCopies` has. |
+| The placer is filled on the policy's thread | It holds all volume locks until then, each reservation is made under one, and the first one updates the nodes again. |
+| The decoded mirror and its shards | A mirror serves one term, and its last update starts after the election. The count of keys still guards it. No step of the load reads what another step of its stage sets. |
+| One read for a recovery; cached node records | The epoch is stored before the read starts. A transaction still compares the revisions of the node records. |
+| Deferred seals and moves | A stream stays open in the stored state, which only makes a recovery fence more and a power-off wait. |
+| 1,024 keys in a transaction | Such a transaction is never batched, and has few comparisons. |
+| Concurrent verification of etcd | A peer whose state changes counts as unknown, so it neither confirms nor completes unanimity. |
+| Buffered log reads | The key is the record's version and range, whose data never changes. |
+| A returning thin home | It gets zeros only where it holds nothing and no chunk is used, after its releases are replicated. |
+
+### Runs
+
+All passed. "Large" sets `manager.commit_spacing_ms=60000`, which enables the deferrals of a large cluster. "Poisoned" overwrites each freed block
+with a preloaded library, so that a dangling reference reads invalid data.
+
+| Run | Answered requests | Notes |
+| --- | --- | --- |
+| 2,100 volumes on 6 nodes, twice, by a script outside this repository | 49,561 | Nine times, the manager of 685 to 1,052 volumes and the leader were stopped within 2.2 s of each other, during creations, deletions and label changes. Each new leader listed every change, and all data read back. Restarted controllers were poisoned. |
+| `thin-flash`, `overlaps`, `small-logs`, `sheds` and `partners`, large | 269,423 | `partners` was poisoned. |
+| `overcommitted`, poisoned; `full`, twice | 48,923 | |
+| The earlier harness, large | 43,825 | Six erasures or rollbacks of an etcd member, and one restore |
+| Fault seeds 20,001 to 20,300, poisoned | | |
+
+### Changed tests
+
+| Test | As strict as the promise? |
+| --- | --- |
+| P3 in `tests/history/` | **It was not.** It accepted the power-off of a last powered home whose partner had already failed, counted a power-off as checked when etcd did not answer, and had no control. All three are corrected, and 242 power-offs pass. It still skips `standard` volumes under a cap, and takes the log records from `status`. |
+| The reserve in `tests/history/` | **It was not:** it skipped each server that `status` called unrepairable. With the reserve of two servers, it requires that there is none. |
+| `FailoverIsBatchedAndNotRateLimited` expects one transaction | Yes, but no test split a failover any more. `FailoverThatExceedsOneTransactionIsSplit` does. |
+| Cap and reserve tests with the default partners | They assert exact plans for another layout. These tests no longer cover one partner, and `BootBudgetTest` raised its reserve from 50% to 55% for that layout. |
+| `tests/mutations/run.sh` stops at the first violation | Yes: it needs the same violation within the same seeds. |
+| The others | Accessors, paths and added assertions. The shard tests of the mirror now use states, the only sharded records. |
