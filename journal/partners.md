@@ -65,6 +65,22 @@ The server repairs use disks of a quarter of the size; the last column scales th
 The median read p99 of the rows of 10 s was 14 to 17 ms in every repair. The tail misses the target in seed 13: the last 10% took 8 minutes, at last at about 60 MB/s, which is one busy disk.
 A run never leaves a slow target, and a repaired first home attracts reads to the disk that still receives the next. That cause is inferred from the rate. In seed 12, the first targets were on a server whose disks were being spread.
 
+### The tail
+
+A trace of each disk's transfers showed the cause in seed 13. The disks of empty targets wrote 120 to 135 MB/s, and finished after 11 to 12 minutes. Five disks of a server that also served clients
+had the same share, wrote about 80 MB/s, and took 19. In the repair of a server, such a disk now gets half of a share.
+
+| Loss of a server | Seed | Before: 50% / 90% / all, min | After | At full size, min |
+| --- | --- | --- | --- | --- |
+| First homes, 2.5 TB | 13 | 7.3 / 12.2 / 19.0 | 7.7 / 12.0 / 14.3 | 54 |
+| | 12 | 7.8 / 12.3 / 18.2 | 7.8 / 13.0 / 17.3 | 66 |
+| 1.5 TB | 11 | 6.0 / 10.0 / 13.0 | Not repeated | 48 for 5.9 TB |
+| Second homes, 9.9 TB at full size | 13 | 25.8 / 50.0 / over 75 | The change does not apply | Over 75 |
+
+**What stands in the way of 60 minutes** is still the tail. The full-size run copied 3 GB/s until 90%, and 0.2 GB/s after the first hour, when 340 GB remained. That run had no trace. The only sources of second homes
+are the first homes, which serve the clients. In the traced run, disks that spent 10 to 40% of their time on client reads, beside reclaim, often copied only 20 to 45 MB/s. The link limit would need
+larger background commands on such disks, and each of those delays a read by its transfer time.
+
 ## The loss of a rack
 
 `lose_rack,1` takes 30 of 120 servers at peak, after 23 to 27 minutes, and no repair starts. At `b278678`, read p99 was 45 s five minutes later, because a hot volume had lost its second home.
@@ -80,7 +96,7 @@ Two changes address that. A large volume loses only part of its second homes. An
 No volume collapses with the chosen design, but the target of 20 ms within 3 minutes is missed: 1 to 3% of the reads stay slow, against 0.3% before the fault. Their sources were not measured.
 The partners that have just booted lack the recent writes, and catch up while they serve. If the rack is also declared destroyed, its repair keeps p99 at 23 to 30 ms.
 
-The long requests of seed 12 are writes, and with the chosen design those of volumes with a home in the rack waited for up to 23 s. The cause is not established. Their length is that of one or two spin-ups, and the choice of a log disk does not prefer a spinning one after both pairs of a group have broken.
+The long requests of seed 12 are writes, and with the chosen design those of volumes with a home in the rack waited for up to 23 s. [A later entry](rack-loss.md) has the causes of both, and their fixes.
 
 After the loss of a single server, the other volumes waited for at most 0.15 s on 120 servers, and 1.9 s on 48. Under the load that rereads small writes on 12 servers, five power cuts gave at most 0.8 s, against 19 s at `b278678`.
 
@@ -89,10 +105,20 @@ After the loss of a single server, the other volumes waited for at most 0.15 s o
 The fault simulation now fails a home and then the target of its repair. In 2 of its first 220 runs, writes failed: both logs of one rack were empty and the others full, so the mean fill
 stayed just below the 50% from which the leader replaces a node before the repair delay. It now also takes the mean without the emptiest rack. 24 of 40 runs catch `await-failed-target`.
 
+## Tests that assumed one partner
+
+`BootBudgetTest` and three cases of `PowerCapTest` were pinned to one partner. With the default, five failed, and the plans were right in each.
+
+| Test | Cause |
+| --- | --- |
+| Three of `BootBudgetTest` | The active volume keeps two partners powered, which count in the reserve. It then had a spare, and needed no boot. The tests now ask for a reserve of 55% instead of 50%. |
+| `DrainingLastHomeIsNotExchangedForOneThatIsOff` | It drained only one of two partners. Half of a copy rightly gives its slot to a whole one, and the volume is marked as capped, so the drain can finish. Each case now has a test. |
+| `PreviewNamesWhatPreventsTheCap` | The homes are on 15 servers instead of 14. |
+
 ## Disks of 20 TB
 
 A full `nearline-7200` disk of 2 TB is repaired in 31 minutes on 6 idle servers, and in 22 on 32. Scaled to 20 TB that is 5.3 and 3.8 hours, against a target of 8.
-An earlier run with 17 TB on 6 servers took 5.1 hours. The load that placement puts on such disks was not examined.
+An earlier run with 17 TB on 6 servers took 5.1 hours, and one with a full disk of 20 TB on 32 servers took 4.7. The load that placement puts on such disks was not examined.
 
 Twelve such disks need 13.0 GiB of checksums. The node keeps 2 GiB of them, and stayed at 3.0 GiB in a simulation with 17 TiB on each disk. A read whose page is not cached takes a second access.
 The simulator's preallocated data has no pages, so that cost is not measured: for uniform reads it is 85% of them, and so about 28 instead of 15 ms. `node.memory_size=32G` keeps all pages.

@@ -98,6 +98,19 @@ They leave the simulated `slow_node` cases as they were, which are detected by t
 The managers have left 10 ms after the detection, at second 19. For the reasons above, 1 to 1.5% of the reads then stay
 slow, against the 1% that a p99 allows. A detection after 16 samples would gain 4 s of the missing 20 to 70, and would mark every burst of 8 s.
 
+## At the size of the target
+
+The runs above have 24 servers, where one node's volumes are over 1% of all reads. The target is for 120. There, with the busiest node made slow and the rules unchanged:
+
+| Seed | Detected after, s | Slow reads, %, in seconds 0 to 20 | 20 to 30 | 30 to 80 | Later | p99 under 20 ms after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11; partners boot | 19.5 | 6.7 | 3.3 | 2.0 to 2.2 | 0.4 | 90 |
+| 12; partners boot | 17.6 | 6.9 | 1.7 | 0.9 to 1.0 | 0.7, as without a fault | 40 |
+| 13 | 19.1 | 1.6 | 0.1 | 0.2 | 0.2 | 30 |
+
+The target holds, in seed 11 without slack: its slow reads until second 80 are mostly those of the slow node's own homes, whose partners were off. A faster detection would gain at most 19 s, and mark
+more nodes on hosts with stolen CPU time, so it was left as it is. [Keeping the records that clients read](rack-loss.md) lowered seconds 30 to 70 of seed 11 only from about 2.3% to 2.0%. The runs on 24 servers were not repeated.
+
 ## Failed loggers
 
 At `b278678`, the power cut of a logger stalled 31 of 38 volumes for up to 19 s, under a load that rereads small writes on 12 servers. Managers have since moved to the servers of their

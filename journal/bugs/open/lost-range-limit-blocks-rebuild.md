@@ -22,4 +22,7 @@ is one etcd value, so an unbounded list must be stored elsewhere, which was not 
 between them would lose acknowledged data.
 
 A denser encoding would only move the limit. The logs can hold 8 million scattered writes of a volume, and their positions in 1 TB need at least 9 MB, against 1.5 MB for one etcd request.
-Invalid sectors on the new home are no way out either, because a disk bounds its partly valid units.
+Invalid sectors on the new home are no way out either, because a disk bounds its partly valid units. The held ranges of homes are in the same value, and so do not help.
+
+One design has no limit: fill each lost sector with a secret pattern, and store only the coarse ranges in which a read must look for it. Snapshots, clones, backups and block status would all
+have to recognize the pattern, and one omission would return it as data. It was not built, because the present behaviour is safe: the logged writes keep two copies and stay readable.
