@@ -77,6 +77,8 @@ std::vector<std::string> BuildArguments(const EtcdMemberOptions& options,
       "--max-request-bytes=3145728",
       // The Raft log in memory then stops growing at 6,000 entries.
       "--snapshot-count=1000",
+      // Four times the default, which saves CPU time. The Raft log makes each write durable.
+      "--backend-batch-interval=400ms",
       // Half of etcd's defaults, because a manager failover can have to wait for an election.
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote", "--logger=zap",
       "--log-level=warn"};

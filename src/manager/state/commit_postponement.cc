@@ -6,8 +6,8 @@ namespace spindown::manager {
 namespace {
 
 constexpr Duration kMaxPostponement = 10min;
-// A node commits at four shared times in each period. Each of those requests costs etcd as much as
-// 16 states do; see journal/etcd-in-the-steady-state.md.
+// A node commits at about four shared times in each period. Each of those requests costs etcd as
+// much as 16 states do; see journal/etcd-in-the-steady-state.md.
 constexpr uint64_t kRequestCostInStates = uint64_t{4} * 16;
 // Of a log, and of the volume's bound on untruncated records.
 constexpr double kMaxFillFraction = 0.5;

@@ -7,7 +7,9 @@ namespace {
 // The node's share of the commit rate is so low that a commit can wait for 10 minutes.
 class CommitPostponementTest : public ManagerFixture {
  protected:
-  CommitPostponementTest() {
+  explicit CommitPostponementTest(uint64_t log_capacity = 32 * kMiB) {
+    config_.disk.capacity = 8 * log_capacity;
+    config_.disk.log_capacity = log_capacity;
     config_.manager.commit_spacing = 1min;
     StartCluster();
     for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
@@ -15,13 +17,13 @@ class CommitPostponementTest : public ManagerFixture {
     world_.RunFor(15min);
   }
 
-  // Returns the number of commits during one write every 10 s.
-  int CountCommits(Duration duration, ByteRange range) {
+  // Returns the number of commits during `write_count` writes every 10 s.
+  int CountCommits(Duration duration, ByteRange range, int write_count = 1) {
     const std::string key = MakeKey<VolumeState>(kVolume);
     int commit_count = 0;
     for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
       const Revision revision = metadata_.Get(key).revision;
-      Write(range, 'b');
+      for (int count = 0; count < write_count; ++count) Write(range, 'b');
       world_.RunFor(10s);
       commit_count += metadata_.Get(key).revision != revision ? 1 : 0;
     }
@@ -43,6 +45,15 @@ TEST_F(CommitPostponementTest, RecoveryFindsTheRecordsOfAPostponedCommit) {
 
 TEST_F(CommitPostponementTest, CommitRateFollowsTheWrittenBytes) {
   EXPECT_GE(CountCommits(10min, {0, kMiB}), 3);
+}
+
+class CommitPostponementWithLargeLogsTest : public CommitPostponementTest {
+ protected:
+  CommitPostponementWithLargeLogsTest() : CommitPostponementTest(512 * kMiB) {}
+};
+
+TEST_F(CommitPostponementWithLargeLogsTest, BusyVolumeCommitsOnlyAtTheSharedTimeOfEachMinute) {
+  EXPECT_THAT(CountCommits(5min, {0, kMiB}, 7), testing::AllOf(testing::Ge(4), testing::Le(6)));
 }
 
 TEST_F(CommitPostponementTest, DrainOfALogEndsThePostponement) {

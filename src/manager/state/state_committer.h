@@ -102,7 +102,8 @@ class StateCommitter {
   Task<> StopManager(std::string reason);
   Task<> ReplicateRecord();
   void SetScheduledTime(TimePoint time);
-  bool MayPostponeCommit() const;
+  // Returns true if the scheduled commit, which is due, has got a later time.
+  bool TryPostponeCommit();
   Task<> RunCommitLoop();
   Task<Result<>> StoreSnapshot();
   Task<> ResolveConflict();
