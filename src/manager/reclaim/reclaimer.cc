@@ -374,7 +374,7 @@ Task<Result<>> Reclaimer::RunUpdateStep(UpdateStep step, Run& run, Home& home) {
 void Reclaimer::CommitProgress(const DiskStatus& disk) {
   if (runs_.backlog().entry_count == 0 && disk.reclaim_mode_since > prompt_commit_time_) {
     prompt_commit_time_ = volume_.model_clock().GetTime();
-    committer_.RequestCommit();
+    committer_.RequestSharedCommit();
   } else {
     committer_.ScheduleCommit();
   }

@@ -56,6 +56,20 @@ TEST_F(CommitPostponementWithLargeLogsTest, BusyVolumeCommitsOnlyAtTheSharedTime
   EXPECT_THAT(CountCommits(5min, {0, kMiB}, 7), testing::AllOf(testing::Ge(4), testing::Le(6)));
 }
 
+TEST_F(CommitPostponementTest, CommitAfterAWakeUpWaitsForTheSharedTimeOfEachMinute) {
+  std::set<Duration> phases;
+  for (int count = 0; count < 3; ++count) {
+    for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kNone;
+    world_.RunFor(7s);
+    Write(kBlock, 'c');
+    const Revision revision = metadata_.revision();
+    for (const NodeId node : {1, 2}) GetView(node).reclaim_mode = ReclaimMode::kEager;
+    ASSERT_TRUE(WaitUntil([&] { return metadata_.revision() > revision; }, 90s));
+    phases.insert(GetTime().time_since_epoch() % 1min);
+  }
+  EXPECT_LT(*phases.rbegin() - *phases.begin(), 1s);
+}
+
 TEST_F(CommitPostponementTest, DrainOfALogEndsThePostponement) {
   EXPECT_EQ(CountCommits(1min, kBlock), 0);
   for (const NodeId node : {3, 5}) GetView(node).should_drain_log = true;

@@ -79,6 +79,9 @@ class StateCommitter {
   Task<> ReplicateReloggedStreams();
   // Starts a commit.
   void RequestCommit();
+  // Likewise. In a large cluster, one that would store only progress waits up to a minute for those
+  // of the node's other volumes.
+  void RequestSharedCommit();
   // Starts one within manager.commit_interval_seconds. This and the next one may take longer in a
   // large cluster; see manager/state/commit_postponement.h.
   void ScheduleCommit();
@@ -104,6 +107,8 @@ class StateCommitter {
   void SetScheduledTime(TimePoint time);
   // Returns true if the scheduled commit, which is due, has got a later time.
   bool TryPostponeCommit();
+  // Ends the postponement at the next shared time of this node.
+  void ShortenPostponement();
   Task<> RunCommitLoop();
   Task<Result<>> StoreSnapshot();
   Task<> ResolveConflict();
