@@ -58,7 +58,7 @@ stated the groups' interval, by 12.5, so that they act as with 30,000 volumes.
 | Before; spacing scaled | 129 | 8.5 |
 | Also the shared commit of a seal, and the budget of requests; spacing scaled | 46 | 4.2 |
 | The same, with the groups' interval scaled too | 28 | 4.1 |
-| Also the shared time of busy volumes | I5STATES | I5REQUESTS |
+| Also the shared time of busy volumes | 22 | 3.3 |
 
 The pacing gained less than its formula suggests. The replaced members saved a cost of 10 to 18, which only slow reads on their disks explain, so they left after one to
 two minutes instead of 20. That was left as it is, since those reads miss their target.

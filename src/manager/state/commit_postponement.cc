@@ -16,8 +16,7 @@ bool IsHomeSettled(const HomeRecord& home, const HomeRecord& stored) {
   const auto is_intact = [](const HomeRecord& record) {
     return record.is_readable && !record.is_damaged && !record.is_leaving;
   };
-  return home.id == stored.id && is_intact(home) && is_intact(stored) &&
-         home.verified_boot_id == stored.verified_boot_id;
+  return home.id == stored.id && is_intact(home) && is_intact(stored);
 }
 
 bool IsTruncationNeeded(const Stream& stream, TimePoint now) {
@@ -46,6 +45,13 @@ Duration GetStreamChangeDelay(const HostContext& host) {
 
 bool HasLostMember(const Stream& stream) {
   return std::ranges::any_of(stream.disks, &DiskStatus::IsLost);
+}
+
+bool HasNewVerifiedBoot(const RunTable& runs, const VolumeState& stored) {
+  return !std::ranges::equal(runs, stored.runs, [](const Run& run, const RunState& stored_run) {
+    return std::ranges::equal(run.homes(), stored_run.homes, {}, &HomeRecord::verified_boot_id,
+                              &HomeRecord::verified_boot_id);
+  });
 }
 
 bool HasOnlyProgress(const VolumeContext& volume, const RunTable& runs, const StreamTable& streams,

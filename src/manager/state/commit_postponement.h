@@ -19,8 +19,12 @@ inline bool IsClusterLarge(const HostContext& host) { return GetMaxPostponement(
 Duration GetStreamChangeDelay(const HostContext& host);
 bool HasLostMember(const Stream& stream);
 
-// True if a commit would change only watermarks, indexes and the allocation map of `stored`, and no
-// log needs its truncation.
+// True if a home's verified_boot_id differs from that in `stored`, as after its first write. Until
+// that is stored, the next manager may have to wake the home to verify it again.
+bool HasNewVerifiedBoot(const RunTable& runs, const VolumeState& stored);
+
+// True if a commit would change only watermarks, verified boots, indexes and the allocation map of
+// `stored`, and no log needs its truncation.
 bool HasOnlyProgress(const VolumeContext& volume, const RunTable& runs, const StreamTable& streams,
                      const VolumeState& stored);
 
