@@ -42,7 +42,8 @@ A build that logged each request and the difference of each stored state ran `be
 | The leader read changed states after each report | At most every 300 ms, unless a command waits |
 | The postponement's budget counted states, so a node with ten managers postponed nothing | It counts a node's requests too |
 | A slow barrier asked etcd after as little as 50 ms, with a read and a commit | In a large cluster, only after a round of 200 ms has failed. Only the count of all such reads, 29 a second, was known. |
-| Afterwards, most requests stored one volume that had written 4,096 records | Those wait for the node's shared time in each minute, up to four times that size |
+| Afterwards, most requests stored the progress of one volume. The first guess, that they had reached the limit of 4,096 records, was **wrong**. | Beyond that limit a commit now waits for the node's shared time in each minute, up to four times the size. That saved little here, and raised the bound of [an undetected loss](../docs/concepts.md) from 16 to 64 MiB. At full size, the write rate allows up to 20 such commits a second. |
+| Their times showed one for each volume: when its backlog first emptied, and its homes had got a verified boot | Both wait for that shared time too. The first alone gained little, because the second ended the postponement. |
 
 The handovers stayed: 1,264 of the 1,619 under the first leader's load left slow nodes, and the others returned to them or followed the machine's loss.
 
@@ -59,12 +60,13 @@ stated the groups' interval, by 12.5, so that they act as with 30,000 volumes.
 | Also the shared commit of a seal, and the budget of requests; spacing scaled | 46 | 4.2 |
 | The same, with the groups' interval scaled too | 28 | 4.1 |
 | Also the shared time of busy volumes | 22 | 3.3 |
+| Also that of a first reclaim | 20 | 1.6 |
 
 The pacing gained less than its formula suggests. The replaced members saved a cost of 10 to 18, which only slow reads on their disks explain, so they left after one to
 two minutes instead of 20. That was left as it is, since those reads miss their target.
 
-On 600 real nodes, without the last row, the seals of draining members and etcd's interval, etcd used **0.95 to 1.15 cores** in seconds 120 to 240. Later it served 53 commits
-with 140 keys a second. [The table of that run](time-at-full-size.md) has the rest.
+A run on 600 real nodes lacked the last two rows, the shared seal of a draining member, and etcd's longer interval. etcd used **0.83 cores** in seconds 120 to 240, and 1.1 to 1.2 in the minutes after the
+leader change, the shed and its end. Around second 295 it served 53 commits with 140 keys a second. [The table of that run](time-at-full-size.md) has the rest.
 
 The energy is unchanged. `simulate --model flow --workload provider-week --nodes 120 --racks 4 --volumes-per-server 50 --flow-step 60 --start-hour 24 --hours 24 --seed 911`, with the
 interval of 30,000 volumes, took 88.789 kWh for the disks with the old rules and 88.795 with the new ones. No window was violated. That is one seed.
@@ -82,7 +84,7 @@ A standby's copy of the metadata lists four prefixes every 16 s. That costs etcd
 | 3.08 | The benchmark's poll returns. It polled every 0.5 s, and a poll took 0.3 s. | It polls every 0.1 s |
 
 The next run on 600 nodes took **2.5 s**, without the larger transactions. Up to 0.4 s of that difference can be due to the polling. Local runs show no
-gain: 4.9 and 3.1 s before, and 3.2 to 3.6 s after, with 121 to 291 managers and requests to etcd that took up to 400 ms on the shared cores.
+clear gain: 4.9 and 3.1 s before, and 2.3 to 3.6 s after, with 121 to 291 managers and requests to etcd that took up to 400 ms on the shared cores.
 
 `controller.failure_timeout_ms` stays at 1,750. It tolerates a heartbeat that is 1.25 s late, and the probes of the real runs had round trips of up to 0.9 s.
 The exact check removes the 125 ms that used to be added to that margin.
@@ -94,7 +96,7 @@ and the next ones met a member that 700 clients were connecting to. A change of 
 
 Now the hashes run concurrently, only the changed peer's result is dropped, and a verified member waits a bounded time for the other verdicts.
 With a synthetic database of 629 MB and no clients, on six shared cores, the three members served after 44.6, 48.0 and 58.7 s before, and after 44.4 to 44.6 s now. That is one run
-each, and it lacks the clients that made the real case slow.
+each, and it lacks the clients that made the real case slow. On 600 nodes, the whole cold start fell from 48 to 35 s, together with other changes. It was not repeated with 100,000 volumes.
 
 Of those 44 s, 6 check the files, 18 start the members in the order of their logs, and the rest is the comparison and the restart. Members with equal logs could
 start together, but that changes [the admission rule](etcd-verification.md), and was not tried. The database's size is set by the history of its busiest two minutes. At
