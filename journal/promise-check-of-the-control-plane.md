@@ -72,7 +72,7 @@ Those of `39208dec` are in [another review](review-of-homes-hold-ranges.md). No 
 | `test_stall_causes_no_election_and_a_hang_does` waits for the standby | Yes: only its setup changed. |
 | `reuse-volume-identity.patch` | Yes: only its context changed. |
 
-## Review from `5d23f3bb` to `53d2d4ef`
+## Review from `5d23f3bb` to `34d30eee`
 
 Another model that wrote none of the code read the changes that can affect a promise, except for the gateway's certificate and the fault simulation.
 It found no loss, stale read, crash or deadlock. It strengthened two checks of `tests/history/` and added one unit test. No sanitizer was run,
@@ -90,10 +90,11 @@ so the absence of data races rests on reading.
 | Concurrent verification of etcd | A peer whose state changes counts as unknown, so it neither confirms nor completes unanimity. |
 | Buffered log reads | The key is the record's version and range, whose data never changes. |
 | A returning thin home | It gets zeros only where it holds nothing and no chunk is used, after its releases are replicated. |
+| Commits that a node's volumes share (`c75f3ea4` to `34d30eee`) | Logs are still truncated only after the commit, and an older stored boot only makes a home unverified. **One bound is weaker:** the undetected loss outside the fault model covers 64 MiB instead of 16. |
 
 ### Runs
 
-All passed. "Large" sets `manager.commit_spacing_ms=60000`, which enables the deferrals of a large cluster. "Poisoned" overwrites each freed block
+All passed. None has the shared commits, or the mirror that shards only states. "Large" sets `manager.commit_spacing_ms=60000`, which enables the deferrals of a large cluster. "Poisoned" overwrites each freed block
 with a preloaded library, so that a dangling reference reads invalid data.
 
 | Run | Answered requests | Notes |
