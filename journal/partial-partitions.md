@@ -53,3 +53,13 @@ A copy needs its target powered, so it must displace a server that is being read
 repair would stall reads for hours, and the stall budget alone can defer a repair for longer than the cap lasts.
 Turns of 6 minutes after at most 20 bound both. On 8 servers under a cap of 3, a small repair ended after
 23 minutes instead of never, and the slowest read took 183 s.
+
+## A spare stream that was not yet replaced
+
+`PartitionOfTheControlHostsCausesNoFailover` passed on 600 servers at `48dfbf5`, and fails there now: 695 volumes had one write of up to 12.3 s. The instance with 12 servers passes. This is open.
+
+The logs of that site are small, and a group changes a member about every 45 s. A trace of two such volumes shows that each sealed its spare stream within a second before the partition, and deferred the replacement by about 5 s, as
+large clusters do. Without etcd it then had one stream. From about 50 s later its writes waited for admission, until etcd returned. The likely cause is that this one log had filled, which the trace does not show.
+The preference for spinning log disks after a failure plays no part: the result is the same without it. Sealing the old spare only together with the opening of its replacement should restore the second pair, and was not tried.
+
+On the same site, the partition between a rack and the other racks still passes its limits. The return of power under a shed was not measured again.
