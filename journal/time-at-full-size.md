@@ -260,3 +260,10 @@ No request failed, and no read was stale. The changes were not run one by one.
 - Of the leader's failover, the election took 1.1 s, the load 3.9 s and the first reports 0.5 s. The volumes were 2.3 s of the load, beside the TLS handshakes of 594 nodes, and 16 other steps ran in sequence.
 - After the cold start, without any client, the leader had 603 MiB, against 451 on one host. 560 were in mimalloc's segments, of which 22 were zero pages.
 - The first snapshots of half of the volumes, at the peak, raised the p99 from the send to 134 ms for reads and 192 for writes. Two gateways each reported a broken link then, and two volumes failed over without an injected fault.
+
+## Last runs of 0.4.0
+
+Both sizes run once more with the code of the release. The questions:
+
+1. At 30,000 volumes: do the concurrent load and fewer shards bring the leader's failover to 5 s, and the shared commits keep etcd under one core after faults too?
+2. At 100,000: does the cheaper leader complete a shed without false failures, and how long do a machine's failover, first snapshots and a cold start take?
