@@ -118,6 +118,12 @@ CallTimeout HomeWriter::GetTimeout() const {
 
 Task<Result<>> HomeWriter::WriteLastBatch(HomeBatch batch, Version new_watermark,
                                           bool completes_home) {
+  if (completes_home && !sent_batches_.empty()) {
+    // A retry of the batch in flight must not complete the home.
+    if (const Result<> written = co_await AwaitSentBatch(); !written) co_return written;
+    // The records of these entries can have moved meanwhile, and their streams be removed.
+    batch.entries_.clear();
+  }
   completes_home_ = completes_home;
   const Result<> sent = co_await SendBatch(std::move(batch), new_watermark);
   if (!sent) co_return sent;

@@ -573,10 +573,6 @@ Task<Result<>> Reclaimer::WritePass(const Run& run, HomeWriter& writer, Pass& pa
     }
     co_await volume_.host().reclaim_rate.WaitUntilReady();
   }
-  if (pass.completes_home) {
-    // A retry of the batch in flight must not complete the home.
-    if (const Result<> written = co_await writer.AwaitSentBatch(); !written) co_return written;
-  }
   co_return co_await writer.WriteLastBatch(std::move(batch), pass.new_watermark,
                                            pass.completes_home);
 }
