@@ -122,6 +122,8 @@ deferrals moved its 60 s result from +1.1% to -3.9%. I did not isolate either ca
 
 ## The week on 600 servers
 
+This was the first attempt. [A later run](full-size-week.md) replaces its figures.
+
 `provider-week`, 20 racks, seed 601, steps of 60 s, with the policy of `e1bd93b0`. These are the estimates for its first two days, in mean watts of the disks; the run had not ended.
 The floor and the limit are [computed](provider-energy.md#the-limit): one packed copy that spins, and that copy without the data that can always sleep.
 
@@ -163,6 +165,53 @@ Three hours of that cluster from Wednesday 06:30, with one later build and one r
 A group replaces one member in a plan, and the model plans once in a step, which probably lets the other members overflow. **So steps of 60 s do not give a valid estimate at this size.**
 From Wednesday 00:00, steps of 10 s gave 17,889 W for the first 14.5 hours, or a saving of 48%, against 19,257 W with 60 s. No server booted for a full log, and spent budgets took
 123 W instead of 1,325. That run ended before the evening and the first consolidation, so how much of the weekdays' loss remains is not known. A week with steps of 10 s takes about six hours, so the model must plan the log groups between its steps.
+
+### The cause was in the logs' estimate
+
+That guess was mostly wrong. A trace of each log's appends showed two other causes, which short steps only hid:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A reclaim pass appended all its snapshot copies at its start, and re-logging ignored the bandwidth of its target | A log grew by 48% in a step; its disk can write 22% | Both take the target's free bandwidth, use the spare pair once the first is full, and wait for up to four plans if both are |
+| A log was filled from its oldest live record to its head | A log went from 1% to 80% in the step in which it rejoined a group, with 10% of live records | Only the union of the live ranges counts |
+
+Without the wait, the fullest log still reached 95% to 100%: a group with a backlog of copies filled both pairs faster than one replacement in each step relieved it.
+Long steps no longer need their lower limit for the fill. Plans between the steps were not built: each would cost about as much as a step.
+
+| 600 servers, Wednesday 07:30 to 09:30, one build | Fullest log | Boots for a full log | Disk W | CPU time |
+| --- | --- | --- | --- | --- |
+| Steps of 10 s | 66% | 0 | 18,718 | 591 s |
+| Steps of 60 s | 75% | 0 | 18,779 | 161 s |
+
+**It is not removed entirely.** The week had no such boot on Wednesday and Thursday, and 612 on Friday morning, in four episodes. An earlier build had 66 on Wednesday afternoon.
+I did not trace them. The likely cause is that the pinned size is limited for the whole log and not for each range, so new records make an old, sparse range count in full.
+The policy's response is real, though: one log at 90% boots the second homes of all its volumes, about 150 servers.
+
+## Agreement on long runs
+
+New seeds on 12 servers. The request level ran `5d23f3bb`, and the model `6a09e343`.
+
+| Workload, seed | Request level, disk kWh | Disk error, 5 s / 60 s | Read p99, ms: requests / 5 s / 60 s |
+| --- | --- | --- | --- |
+| `provider-week`, Friday to Sunday, 4301 | 25.95 | -1.2% / +0.4% | 16.0 / 16.3 / 16.0 |
+| The same, `always-on` | 48.88 | Not run / -0.1% | 13.1 |
+| `provider-hard-day`, 4302 | 9.96 | **-5.8% / -6.0%** | 16.0 / 16.1 / 16.3 |
+| Aged, unlabelled `office-week`, Thursday to Saturday, 4303 | 20.61 | +1.7% / +3.1% | 15.1 / 16.4 / 16.1 |
+
+The first row hides two errors: its Sunday is 8% too high, and its Friday 7% too low, with 384 W against 415. Of that, 27 W are spent start/stop budgets, which the model did not have. At request level, queueing made 0.65% of the afternoon's reads slow,
+against 0.24%, and second homes spun up to share them. The model has no bursts within a step. On the hard day the same row is 15 of the missing 24 W.
+Whether a large cluster has the same error is not known.
+
+## The time of the week
+
+| Change | Gain |
+| --- | --- |
+| Each stream caches its first position, and only the open streams are searched | Those functions took 35% of all threads' time in the evening. Not timed alone. |
+| A `release` build | 15% of the CPU time on 60 servers. The week did not use one. |
+| Five threads instead of ten, on a host with five runnable threads for each core | The main thread waited for a CPU for about 20% of the time instead of 45%, but the host's load also changed. |
+
+**The hour is missed.** The week took 47 min for the first 84 hours, on five threads. The profile by day is still flat: plans 28%, the model 15%, directives and the control loop 15%, reports 11%, batches of moves 7%, and the policy's copy of the state 6%.
+No function of the leader exceeds 5%, so the hour needs a leader that visits its volumes on several threads, or a `release` build and about ten small changes.
 
 ## Wrong guesses
 
