@@ -87,7 +87,6 @@ class HomeWriter {
   // Completes when no batch is in flight.
   Task<Result<>> AwaitSentBatch();
   // Completes when all batches are durable and the durable watermark is at least `new_watermark`.
-  // `completes_home` requires that no batch is in flight.
   Task<Result<>> WriteLastBatch(HomeBatch batch, Version new_watermark,
                                 bool completes_home = false);
   // Like WriteBatch, for any number of batches. Both lists are sorted, and all ranges are disjoint.
