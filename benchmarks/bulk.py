@@ -15,22 +15,22 @@ from harness.commands import BINARY, run_program
 from harness.ports import reserve_ports
 from harness.sustained_load import GIB, MIB, Load, simulate_imports, simulate_load
 
-IMPORT_OPTIONS: dict[str, Any] = {"rw": "write", "bs": "1M", "iodepth": 16, "size": "160M"}
+IMPORT_OPTIONS: dict[str, Any] = {"rw": "write", "bs": "1M", "iodepth": 16}
 
 
 def measure_device_rate(directory: Path) -> float:
     """Return the MiB/s of six sequential writers whose writes are direct and synced."""
     options = {"ioengine": "io_uring", "directory": directory, "direct": 1, "sync": "dsync"}
-    options |= {"numjobs": 6, "group_reporting": 1, "unlink": 1, "overwrite": 1}
+    options |= {"numjobs": 6, "size": "160M", "group_reporting": 1, "unlink": 1, "overwrite": 1}
     return float(run_fio(None, 16, **IMPORT_OPTIONS, **options)["bw_bytes"]) / MIB
 
 
 def measure_real_imports(binary: Path, _seed: int) -> Results:
-    """Six clients overwrite 160 MiB each, which exceeds their scaled backlog bound.
+    """Six clients overwrite 2 GiB each, which exceeds their scaled backlog bound.
 
     The volumes have the size of a disk, so that their first homes lie on different disks.
     """
-    settings = {"manager.max_offloaded_size": "128M", "node.cache_size": "256M"}
+    settings = {"manager.max_offloaded_size": "1G"}
     results = {}
     with (
         reserve_ports() as port,
@@ -40,7 +40,7 @@ def measure_real_imports(binary: Path, _seed: int) -> Results:
         results["MiB/s of the host's device"] = measure_device_rate(cluster.directory)
         uris = [cluster.create_volume(f"volume{index}", "800G") for index in range(6)]
         for interval in ("first", "next"):
-            jobs = list(pool.map(partial(run_fio, **IMPORT_OPTIONS), uris))
+            jobs = list(pool.map(partial(run_fio, size="2G", **IMPORT_OPTIONS), uris))
             seconds = max(job["runtime"] for job in jobs) / 1000
             size = sum(job["io_bytes"] for job in jobs)
             results[f"MiB/s in the {interval} 30 s"] = size / MIB / seconds
