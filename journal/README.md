@@ -36,6 +36,7 @@ the [manual](../docs/README.md) describes the current code. [`bugs/`](bugs/) has
 - [What release 0.4.0 costs without disk delays](passthrough-cost-of-0.4.0.md)
 - [Log groups that follow the manager](log-groups-by-manager.md)
 - [Overlapping writes without a wait](overlapping-writes.md)
+- [The latency targets of release 0.4.0](latency-targets.md)
 - [Comparison with Vitastor](comparison-with-vitastor.md)
 - [TLS batching, polling and the I/O ring](transport-batching.md)
 - [The event loop and the RPC transport](event-loop.md)

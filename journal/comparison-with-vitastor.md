@@ -1,32 +1,37 @@
 # Comparison with Vitastor
 
-**The target of a geometric mean of 1.5 is missed: it is 0.92, and ten of 13 loads are below 1.0.**
+**The target of a geometric mean of 1.5 is missed: it is 1.26, and three of 13 loads are below 1.0.** An earlier series on four cores that other users kept busy gave 0.92.
 
 Vitastor 3.2.3 had four OSDs on prewritten files with `O_DIRECT|O_SYNC` and `immediate_commit=all`, no checksums and no cache, and fio used its own engine. spindown was an `-O2` build with
-four `passthrough` nodes and 48 MiB of cache each, behind NBD. Both keep two copies of 512 MiB, or of 16 times 32 MiB. They alternated three times, for 2 s a load.
-**Servers and client shared four cores of a host with a load average of about 100**, so deep loads measure CPU time, and syncs competed with other users. Compare only within a row.
+four `passthrough` nodes and 48 MiB of cache each, behind NBD. Both keep two copies of 512 MiB, or of 16 times 32 MiB. They alternated three times, for 3 s a load.
+Servers and client had five cores to themselves, but **the device was shared**: one synced write took 2.6 ms, and the device stalled during two of Vitastor's loads, which gives the ratios of 24 and 33.
 
-| Load | spindown, requests/s | Vitastor | Ratio by round | Server CPU µs of each | Data segments of each |
-| --- | --- | --- | --- | --- | --- |
-| 4 KiB read, depth 1 | 5,308 | 5,211 | 1.02 (1.02-1.05) | 404; 106 | 6.6; 2.0 |
-| 4 KiB read, depth 32 | 25,731 | 32,986 | 0.78 (0.78-0.88) | 37; 23 | 1.7; 1.4 |
-| 4 KiB read, depth 128 | 26,800 | 33,599 | 0.83 (0.63-0.84) | 42; 35 | 1.4; 1.3 |
-| 4 KiB Zipf read, depth 32 | 28,686 | 29,872 | 0.96 (0.88-0.99) | 35; 29 | 1.8; 1.5 |
-| 16 volumes, 4 KiB read, depth 8 | 32,353 | 46,316 | 0.65 (0.60-0.93) | 52; 26 | 1.8; 1.8 |
-| 1 MiB read, depth 1 | 497 | 555 | 0.80 (0.75-1.09) | 1,844; 1,597 | 53.8; 28.6 |
-| 1 MiB read, depth 16 | 990 | 672 | 1.59 (1.38-2.21) | 1,252; 1,366 | 49.5; 25.1 |
-| 4 KiB write, depth 1 | 447 | 316 | 1.41 (1.38-2.22) | 950; 572 | 7.2; 4.2 |
-| 4 KiB write, depth 32 | 7,865 | 11,105 | 0.76 (0.52-0.84) | 87; 86 | 1.6; 3.6 |
-| 4 KiB write, depth 128 | 16,270 | 18,014 | 0.89 (0.89-1.10) | 64; 80 | 1.2; 2.8 |
-| 4 KiB Zipf write, depth 32 | 8,496 | 8,293 | 0.94 (0.80-1.44) | 76; 123 | 1.5; 3.8 |
-| 16 volumes, 4 KiB write, depth 8 | 16,023 | 17,307 | 0.91 (0.84-1.43) | 83; 98 | 1.6; 3.4 |
-| 1 MiB write, depth 16 | 366 | 517 | 0.76 (0.67-0.76) | 3,625; 2,887 | 84.4; 55.4 |
+| Load | spindown, requests/s | Vitastor | Ratio by round | Limit |
+| --- | --- | --- | --- | --- |
+| 4 KiB read, depth 1 | 5,210 | 4,407 | 1.32 (1.18-1.56) | Design: 6.6 messages against 2; the device takes 73 of 159 µs |
+| 4 KiB read, depth 32 | 52,837 | 45,044 | 1.09 (1.00-1.29) | Design: the hops. The client allows 77,000, or 1.7. |
+| 4 KiB read, depth 128 | 69,008 | 50,251 | 1.31 (1.27-1.65) | Client: fio takes 12 µs a request, which allows 81,000 |
+| 4 KiB Zipf read, depth 32 | 73,610 | 39,111 | 1.71 (1.50-2.28) | Client |
+| 16 volumes, 4 KiB read, depth 8 | 79,229 | 65,214 | 1.21 (0.92-1.58) | CPU: 4.7 of 5 cores, 47 µs in the servers against 29 |
+| 1 MiB read, depth 1 | 1,279 | 878 | 1.46 (1.32-2.77) | Design: two hops that store and forward |
+| 1 MiB read, depth 16 | 1,894 | 876 | 2.23 (1.71-2.24) | Device: 2,097 |
+| 4 KiB write, depth 1 | 391 | 378 | 1.34 (0.78-24) | Device: 380 |
+| 4 KiB write, depth 32 | 7,792 | 12,585 | **0.62** (0.54-33) | Design: the median write waits for 1.5 syncs |
+| 4 KiB write, depth 128 | 19,468 | 14,875 | 1.64 (1.31-2.06) | The same |
+| 4 KiB Zipf write, depth 32 | 7,926 | 7,762 | **0.91** (0.72-1.02) | The same |
+| 16 volumes, 4 KiB write, depth 8 | 22,249 | 13,759 | 1.62 (1.19-2.14) | The same |
+| 1 MiB write, depth 16 | 448 | 537 | **0.83** (0.80-1.27) | Device: four copies of 448 against 1,692 MiB/s |
 
 ## What stands in the way
 
-- Vitastor's client sends a read straight to its disk: two messages. Here it passes the gateway, the manager and a home, and has a barrier. On 16 volumes that is twice the CPU time, which is the worst gap.
-  Closing it needs the NBD server inside the node and a read lease.
-- At depth 32 a write has the same CPU time in both, but one more hop, and waits for the log's previous group. Large writes put twice the bytes on the device.
+- Vitastor's client sends a read straight to its disk. Here it passes the gateway, the manager and a home, and has a barrier. Closing that needs the NBD server inside the node and a read lease.
+- A write waits for the log's previous group, and then for its own, while Vitastor syncs concurrently. That loses when syncs are slow. In one earlier round, in which a whole write took 0.5 ms, the ratio at depth 32 was 1.42.
+- Large writes put twice the bytes on the device.
+
+## Prefetching serial long reads
+
+Each hop forwards a read only when it has all of its data, and nothing was prefetched from a disk without seeks. The only read of a volume now prefetches in pieces of 256 KiB, if it exceeds 128 KiB and continues a sequence.
+In two alternating runs, 1 MiB reads at depth 1 rose from 574 and 667 to 1,228 and 1,004 MiB/s, and those at depth 16 did not change.
 
 ## What did not close the gaps
 

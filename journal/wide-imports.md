@@ -1,6 +1,6 @@
 # Wide imports
 
-Figures are from virtual time with `sas-10k` disks and three racks, one run of seed 1 each unless stated. `docs/evaluation/performance.md` has the final ones.
+Figures are from virtual time with `sas-10k` disks and three racks, one run of seed 1 each unless stated. `docs/evaluation/bulk.md` has the final ones.
 
 ## Problem
 
@@ -59,14 +59,40 @@ Half an hour from hour 58 of `provider-week`, 12 servers, from a cold start. The
 In a week of `provider-week` in the flow model (12 servers, seed 77), no volume woke for sustained writes, no home moved for them, and no gate failed.
 That run has no control, and the model reports no entries by run, so it cannot trigger the spreading of writes.
 
+## Half an hour of many imports
+
+Longer runs showed a collapse that 20 minutes had hidden: 36 imports on 24 servers reached 161 MiB/s a server, and then fell to 85. A list of each import's disks, once a minute, showed four causes.
+
+1. A node with a saturated link was taken for a slow one. Its partners then served last homes, so they took logs and first homes for good. Soon no server was left for second homes, or for the shed reserve. The planner now goes by the layout, and bounds the servers with first homes.
+2. A log stayed on a disk that reclaimed an import, whose background writes starved: 1 to 3 MiB/s, at which the volume fell asleep.
+3. Each narrow writer claimed the disks of its next run at once, which doubled the demand for disks.
+4. The false outliers themselves. A node with bulk writes is now late only from 100 ms. Two such events remain in each run on 24 servers.
+
+| Fixes, seed 902 | MiB/s a server in minutes 15 to 30 | Shed reserve too small | Moves |
+| --- | --- | --- | --- |
+| None | 129 | 53% | 1,018 |
+| 1 | 153 | 89% | 1,098 |
+| 1, 2 | 153; the mean of the whole run rises from 133 to 142 | 65% | 1,520 |
+| 1 to 3 | 166 | 33% | 471 |
+| 1 to 4, and pairs that take turns | 152, and 155 with seed 905 | 8% and 6% | 403 |
+| The same, and a run moves while under 30% of it is written | 151 and 147, so it was not kept | 9% and 6% | 505 |
+
+The higher rates of the earlier rows used servers of the reserve. Three new seeds then gave 157 to 158, and so did 120 servers.
+
+An overwrite that offered 750 MiB/s fell from 156 to 111 after half an hour. A paced writer has no queue, so it appended to the emptiest pair, which is the one that reclaim reads. Pairs within 5 points of fill now take turns, and the rate stays at 156.
+
 ## What stands in the way
 
 | Target | Measured | Obstacle |
 | --- | --- | --- |
-| 150 MiB/s a server | 136, and 143 in the last six minutes | Narrow writers keep their home disks over 95% busy, and some share one. A third of the servers take no log or manager, for the shed reserve. Imports that start together first share the core's logs and their first disks, and need ten minutes to drain that backlog. 120 servers were not run. |
-| Six real imports at 1,600 MiB/s | 223 from a cold start, against 184 before; 510 after 35 s, in one run with a larger cache | Six narrow writers allow 960. The same four cores reach 758 on `passthrough` disks. Three writers had 120 MiB/s and three had 45, probably on one shared disk: the load never leaves its first run, which cannot move. |
-| Every gate of `bulk-day` | 97.1% of the volumes on target, against 99% | The control fails too in so short a run. No whole day was run. A continuous import still costs 3 points, whose cause is not isolated; nothing limits its share of a link. |
+| Six real imports at 1,600 MiB/s, or 80% of the device | 146 to 171; the device takes 2,400 to 2,650 | With four device bytes for each byte, the device allows about 620, which is half of what two copies need. Six narrow writers allow 960, and reach 650 to 850 in virtual time once they have left their first runs. Both need writes that skip the logs. |
+| The same, scaled down | 248 to 277 with 160 MiB each and a bound of 128 MiB, and 300 in virtual time | Those loads never leave their first runs, which cannot move, and of which three can share a disk. With 2 GiB each and a bound of 1 GiB, virtual time gives 560, but real processes give the 146 to 171 above. **That gap is not diagnosed.** A guess is the host's allocation of blocks in the sparse files. |
+| Every gate of `bulk-day` | All but one: 2 of 96 windows are violated, as many as under `always-on` | No import ran in those windows. Each has a write of 4 to 9 s, so a disk was probably spinning up. |
+| Five times a database's rate | Not offered | The simulator stops at 4,000,000 queued requests. At 7,000 writes/s the 64 slots are already always full, so the cluster sees the same load. The rate dips to 1,300 for two minutes while the runs spread, and then stays at 5,700. |
 | Bulk readers | Not changed | Backups and scans have only the disks' fair queues. |
+
+`virsh blockcopy --pivot` of libvirt 9 was repeated by hand, with one write through QEMU before and one after it. The volume was identical to the expected image.
+`tests/nbd/test_import.py` verifies an import across a killed manager and a power cut.
 
 ## Not built
 

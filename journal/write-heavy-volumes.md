@@ -32,7 +32,7 @@ that reads and writes the whole run would reach 2,300, but needs 6 GB of memory 
 In the first row, a new home started at the newest version. Each range that it gained then needed all newer records from the logs, one access each.
 In the second, a pass spanned the whole buffer, which the reloaded records displaced.
 
-With 8 runs and a quarter of the default bound, the volume is paced from 11 minutes to a steady 2,900 writes/s, or 365 for each disk. No run lasted longer than 45 minutes.
+With 8 runs and a quarter of the default bound, the volume is paced from 11 minutes to a steady 2,900 writes/s, or 365 for each disk. With 16 runs, eight hours had a p99 of 16.8 ms, and at most 20.5 ms in any minute. The backlog stayed under 1 GiB in the last four.
 
 ## Not built
 

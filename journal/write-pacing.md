@@ -1,6 +1,6 @@
 # Sustained writes
 
-`benchmarks/bulk.py` has the loads, and `docs/evaluation/performance.md` their current figures. Unless stated, the figures here are single
+`benchmarks/bulk.py` has the loads, and `docs/evaluation/bulk.md` their current figures. Unless stated, the figures here are single
 runs in virtual time on 24 servers with `sas-10k` disks.
 
 ## Causes at `b278678`
