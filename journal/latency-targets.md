@@ -1,6 +1,7 @@
 # The latency targets of release 0.4.0
 
 [Performance](../docs/evaluation/performance.md) has the figures and their method. This entry says what stands in the way of each missed target.
+The slow network, the `adaptive` half hours at three times the load, the eight hours of the database and `bulk-day` under `always-on` ran on `5d23f3bb`. The other runs include the later changes for imports and prefetching, but not every commit of the release.
 
 ## Three times the load
 

@@ -85,7 +85,7 @@ An overwrite that offered 750 MiB/s fell from 156 to 111 after half an hour. A p
 
 | Target | Measured | Obstacle |
 | --- | --- | --- |
-| Six real imports at 1,600 MiB/s, or 80% of the device | 146 to 171; the device takes 2,400 to 2,650 | With four device bytes for each byte, the device allows about 620, which is half of what two copies need. Six narrow writers allow 960, and reach 650 to 850 in virtual time once they have left their first runs. Both need writes that skip the logs. |
+| Six real imports at 1,600 MiB/s, or 80% of the device | 146 to 171; the device takes 2,400 to 2,650 | With four device bytes for each byte, the device allows about 620, which is half of what two copies need. Six narrow writers allow 960, and reached 650 to 850 in virtual time, with parts of the fixes above, once they have left their first runs. Both need writes that skip the logs. |
 | The same, scaled down | 248 to 277 with 160 MiB each and a bound of 128 MiB, and 300 in virtual time | Those loads never leave their first runs, which cannot move, and of which three can share a disk. With 2 GiB each and a bound of 1 GiB, virtual time gives 560, but real processes give the 146 to 171 above. **That gap is not diagnosed.** A guess is the host's allocation of blocks in the sparse files. |
 | Every gate of `bulk-day` | All but one: 2 of 96 windows are violated, as many as under `always-on` | No import ran in those windows. Each has a write of 4 to 9 s, so a disk was probably spinning up. |
 | Five times a database's rate | Not offered | The simulator stops at 4,000,000 queued requests. At 7,000 writes/s the 64 slots are already always full, so the cluster sees the same load. The rate dips to 1,300 for two minutes while the runs spread, and then stays at 5,700. |
