@@ -1,6 +1,6 @@
 # Check of the promises of 0.4.0
 
-Models that did not write the code checked two commits, and found no loss and no wrong answer.
+Models that did not write the code checked three commits, and found no loss and no wrong answer.
 
 ## Clusters of up to 32 nodes, at `5d23f3bb`
 
@@ -82,7 +82,7 @@ A seed fixes the settings, but not the timing, so a repetition is another execut
 
 ## Promises at `b5c9eba5`
 
-The remaining sections describe this earlier check. It found that one mutation had become nearly ineffective.
+This and the next three sections describe this earlier check. It found that one mutation had become nearly ineffective.
 
 | Promise | What the clients' record shows |
 | --- | --- |
@@ -145,3 +145,54 @@ The configuration, the seed and the limit of 128 MiB/s are those of the first te
 
 It is not strictly stronger. It no longer covers the first 300 s, and seed 1 averages 127 MiB/s from 20 to 190 s. It also passes at `9121d32`, where the former test failed.
 The oscillation that its comment describes ends after about 200 s with seed 1. The rate then stays at 127 to 131 MiB/s between bursts, so the margin of 5% comes from the bursts.
+
+## Repeat after the last fixes, at `78ce5ef6`
+
+Another model that wrote none of the code ran each profile and the upgrade once, with seeds 784100 to 784110: 696 faults and commands, no alarm and no rerun.
+`sheds`, `thin-flash`, `overlaps`, `lost-logs` and `small-logs` had `--set manager.commit_spacing_ms=60000`, which enables the postponed commits of large
+clusters; those commits were not counted. The earlier harness added two schedules, with 115 faults and commands, 84,633 answered requests and no violation.
+The checker rejected a corrupted read of one run. The list under [Not checked](#not-checked) still applies.
+
+| Promise | Checks | Result |
+| --- | --- | --- |
+| P1 | 61 damages; 32 complete reads; 6,379 runs | Kept, but see the racks below |
+| P2, and the order of overlapping writes | 141,913 reads; 4,472 of clones; 79,233 overlapping writes | Kept |
+| P3 | 284 power-offs | Kept |
+| P4 | 396,182 replies; 2,471 checks for `ENOSPC`; 3,872 that a thin volume's refusal has no effect | Kept |
+| Faults cost only time | 32 recoveries without a crash; 34 returns of all copies; 178 commands | Kept |
+| Snapshots and schedules | 4,416 checks of constancy, 2,112 of the instant, 207 of schedules | Kept |
+| Backups, imports, renames | 6 restores and 12 verifications; 4 imports; 14 checks of renames | Kept |
+| An emergency, `accept-loss`, rebalancing, the reserve, the upgrade | 2, 4, 1, 2 and 1 | Kept |
+
+**"Give the seeds with racks enough space for every copy" probably hides a limit of the planner.** Seed 471 replaces a destroyed rack of eight servers by two.
+They had 2 MiB, and one copy of each volume needs 1.5 MiB, so the scenario did not lack space. Two of its volumes have three replicas, and
+`SeparationPlanner::FreeSpaceFor` evicts only a run that has no home in the blocked run's rack. So a run keeps two homes in a full rack, while another has none there.
+The failing execution was not reproduced: 81 seeds with racks and small disks passed on an earlier build. Real nodes with 984 MiB each show the limit:
+
+1. Create 896 MiB with three replicas on one node of `r1` and two of `r2`.
+2. Add a node to `r1` and one to `r3`, and create 512 MiB with two replicas.
+3. Destroy the node of `r3`, add two to `r1`, and remove it. 45 s later, 384 MiB are still only in `r1` and no move is pending, although a third replica could move there.
+
+No data is lost, `status` shows it, and it is within the documented exception for a repair. The exception for thin volumes is plausible, since they may refuse writes; it was only read.
+The other 96% of the seeds keep the scenarios of `5d23f3bb`, and these two exceptions change no checker. The [corrections of two checkers](checker-corrections.md#corrections-before-release-040) are separate.
+60 of 4,000 seeds have several partners, and none has both small disks and racks.
+
+**The changed tests of the reserve and the caps are valid.** They were read, and no mutation was run.
+
+- "Reserve two servers for repairs from 16 servers" keeps the tolerance for rebalancing at one server, which would otherwise have doubled.
+- "Run the cap and reserve tests with the default partners" adapts a reserve (50% to 55%), a cap (7 to 8) and a count (14 to 15) to the new layout. The former input of
+  `DrainingLastHomeIsNotExchangedForOneThatIsOff` remains in a new test, which expects the exchange and checks the final state. None of these tests covers `partner_count = 1` any more.
+
+**"Look up the entries of a completing batch again after the batch in flight" is complete.** Seed 2653 aborts without it and passes with it; it has no unit test.
+The other users of `Redirect` in `reclaim/`, `repair/` and `snapshot/` were read:
+
+| User | After a suspension |
+| --- | --- |
+| Other batches of `HomeWriter` | The entries are planned before the first suspension, and a retry looks up the ranges. |
+| `DirectBatch` | It has resolved its streams before, and the home's node reads by stream and index. A failure falls back to a relayed batch. |
+| `RecordReloader` | `FindStream` tolerates a removed stream, and the buffer is keyed by version. |
+| `Relogger` | It looks up each entry again by range and version, before the read and before the append. |
+| `repair/`, `snapshot/` | They use entries only within a synchronous visitor. |
+
+By reading, the old code could not lose data. A removed stream threw in `GetStream` before the batch was sent, so no watermark rose. Stream IDs are not reused,
+so an outdated location gave the same version's data or an error, after which the reader looked the range up again. `b278678` did not have that suspension.
