@@ -185,6 +185,7 @@ Long steps no longer need their lower limit for the fill. Plans between the step
 
 **It is not removed entirely.** The week had no such boot on Wednesday and Thursday, and 612 on Friday morning, in four episodes. An earlier build had 66 on Wednesday afternoon.
 I did not trace them. The likely cause is that the pinned size is limited for the whole log and not for each range, so new records make an old, sparse range count in full.
+A limit for each range showed no difference in 50 hours on 150 servers, which had no such boot without it either, so it is not adopted.
 The policy's response is real, though: one log at 90% boots the second homes of all its volumes, about 150 servers.
 
 ## Agreement on long runs
@@ -210,7 +211,7 @@ Whether a large cluster has the same error is not known.
 | A `release` build | 15% of the CPU time on 60 servers. The week did not use one. |
 | Five threads instead of ten, on a host with five runnable threads for each core | The main thread waited for a CPU for about 20% of the time instead of 45%, but the host's load also changed. |
 
-**The hour is missed.** The week took 47 min for the first 84 hours, on five threads. The profile by day is still flat: plans 28%, the model 15%, directives and the control loop 15%, reports 11%, batches of moves 7%, and the policy's copy of the state 6%.
+**The hour is missed.** The week took 58 min for the first 110 hours, on five threads. The profile by day is still flat: plans 28%, the model 15%, directives and the control loop 15%, reports 11%, batches of moves 7%, and the policy's copy of the state 6%.
 No function of the leader exceeds 5%, so the hour needs a leader that visits its volumes on several threads, or a `release` build and about ten small changes.
 
 ## Wrong guesses
