@@ -96,7 +96,7 @@ These are open.
 | A hard cap holds once it is met | A plan takes up to 300 ms. The checker took one that had started before the cap for the cap's plan (seeds 140001638 and 140008415 of `5d23f3b`). A trace showed that the first plan with the cap powered a server off. | It waits for a plan that has started since the leader knew the cap, as `power cap` does. |
 | At most 16 open streams | The new clusters of 16 and 24 servers have logs for a volume's 12 groups of up to four pairs. A first guess of 20, from the pairs of a bulk writer, was wrong. | Still 16 with up to 8 servers; in the new clusters 52, the bound of the product |
 
-New in the seeds: 16 or 24 servers (4%), whose disks are small enough for several partners unless they have racks or thin volumes, which rightly ran out of space; `volume set-replicas`; a probe that requires full clusters to refuse a write; and a checker for the order of overlapping
+New in the seeds: 16 or 24 servers (4%), whose disks are small enough for several partners unless they have thin volumes, which rightly ran out of space, or racks, which [exposed a bug](bugs/open/third-home-blocks-separation.md) that the larger disks now avoid; `volume set-replicas`; a probe that requires full clusters to refuse a write; and a checker for the order of overlapping
 writes. That checker catches `accept-successor-early` in 56 of 200 seeds, and `resend-replaced-sectors`, which only a unit test had caught, in 10.
 
 The whole set of mutations ran again, partly at `5d23f3b` and partly at `0c99dc8`, and every one was caught. `skip-fence` had stopped compiling and was repaired.

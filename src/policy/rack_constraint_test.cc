@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "metadata/failure_domain.h"
 #include "policy/policy_test_fixture.h"
 
@@ -264,6 +266,21 @@ TEST_F(RackConstraintTest, HomesOfOneRackAreSeparatedAlthoughTheOtherRacksAreFul
   ASSERT_GT(CountSingleRackRuns(), cluster_.volumes.at(mirrored).record->runs.size() / 4);
   ConvergeHomes();
   EXPECT_EQ(CountSingleRackRuns(), 0);
+}
+
+// Expected to fail: journal/bugs/open/third-home-blocks-separation.md.
+TEST_F(RackConstraintTest, ThirdHomeLeavesAFullRackForARunWithoutAHomeThere) {
+  StartCluster(3, 1);
+  VolumeRecord triple{.id = 1, .size = kHomeCapacity / 10 * 9, .replica_count = 3};
+  triple.runs = MakeRunPlacer(config_, cluster_, plan_)(triple).value();
+  cluster_.volumes[triple.id].record = triple;
+  StartCluster(5, 1);
+  CreateVolume(kHomeCapacity / 2);
+  StartCluster(7, 1);
+  LabelRacks({"a", "b", "b", "a", "a", "a", "a"});
+  ASSERT_GT(CountSingleRackRuns(), 0);
+  ConvergeHomes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountSingleRackRuns(), 0), "CountSingleRackRuns");
 }
 
 TEST_F(RackConstraintTest, DestroyedHomesWithoutSpaceAreRemovedUntilNodesAreAdded) {
