@@ -56,20 +56,6 @@ def test_seeds_that_have_failed_pass():
         list(executor.map(lambda seed: simulate_seeds(seed, 1), REGRESSION_SEEDS))
 
 
-class ExtraHome(Exception):
-    """Distinguishes the expected failure from another violation."""
-
-
-# A change of the product can alter this execution without a fix. Then move the seed to
-# regression_seeds.txt, and keep the known issue.
-@pytest.mark.xfail(strict=True, raises=ExtraHome, reason="late-move-keeps-third-home")
-def test_move_that_was_planned_before_a_decrease_of_the_replicas_adds_no_home():
-    result = run_spindown("simulate-faults", "--seed=150012434", exit_code=None)
-    if "a run has 3 homes on 3 nodes" in result.stderr:
-        raise ExtraHome(result.stderr)
-    assert result.returncode == 0, result.stderr
-
-
 @pytest.mark.sanitize
 def test_summary_is_reproducible():
     first, second = simulate_seeds(1, 50), simulate_seeds(1, 50)

@@ -172,6 +172,8 @@ class ClusterState {
   }
   // Incremented when a node is added or removed, or gets another BMC URL or system UUID.
   uint64_t identity_change_count() const { return identity_change_count_; }
+  // Rises when the replica count of an existing volume changes.
+  uint64_t replica_change_count() const { return replica_change_count_; }
   // Returns kOff for an unknown disk.
   DiskState GetDiskState(DiskId disk) const;
   // False if the disk has failed or its node is not running.
@@ -253,6 +255,7 @@ class ClusterState {
   std::map<NodeId, NodeEntry> nodes_;
   std::vector<NodeEntry*> nodes_by_id_;  // A status looks up the node of every home.
   uint64_t identity_change_count_ = 0;
+  uint64_t replica_change_count_ = 0;
   FailureDomainMap domains_;
   std::map<VolumeId, VolumeEntry> volumes_;
   absl::flat_hash_map<VolumeId, VolumeEntry*> volumes_by_id_;  // Never iterated.

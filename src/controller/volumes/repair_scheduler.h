@@ -39,6 +39,7 @@ class RepairScheduler {
   struct Baseline {
     uint64_t placement_count = 0;
     bool has_reservations = false;
+    uint64_t replica_change_count = 0;
     std::set<DiskId> leaving_disks;
   };
 
