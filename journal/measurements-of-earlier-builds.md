@@ -284,3 +284,97 @@ Of the first 160 seeds, 13 catch `write-beyond-reservation` and 2 `reserve-beyon
 | `trust-rolled-back-metadata` | At least 193 |
 | `wrap-over-live-record` | 211 |
 | `ignore-leaving-mark`, `skip-saved-sectors`, `skip-write-intent`, `truncate-early-record` | Unit tests catch them |
+
+## Scale
+
+### Start time and idle cost
+
+`make benchmark BENCHMARK='scale --nodes 100 600 1000'`, one run on one machine of 32 cores, at `441b0c5`.
+Each node has 12 disks and 4 volumes of 1 TB. CPU is in percent of one core.
+
+| Nodes | 100 | 600 | 1,000 |
+| --- | --- | --- | --- |
+| First `cluster up`, s | 3.3 | 4.9 | 11.0 |
+| Creating the volumes, s | 10 | 41 | 109 |
+| `cluster up` with volumes, s | 2.3 | 10.0 | 22.0 |
+| Slowest of five `status` calls, s | 0.04 | 0.31 | 0.69 |
+| Idle node CPU, mean / highest | 0.03 / 0.10 | 0.03 / 0.10 | 0.03 / 0.10 |
+| Highest idle node memory, MiB | 20 | 20 | 20 |
+| Controllers' CPU / memory, MiB | 1.2 / 48 | 5.5 / 96 | 9.9 / 138 |
+| etcd's CPU / memory, MiB | 11 / 232 | 12 / 406 | 15 / 488 |
+
+With 256 concurrent commands instead of this table's 32, the volumes of 600 nodes
+[take 11 to 14 s](volume-creation.md).
+
+### The leader with 30,000 volumes
+
+100 nodes with 12 disks, three etcd members and two controllers shared four cores of a busy host, with TLS. The volumes had
+no clients, and 256 connections created them through the API. Development builds of 0.4.0, in one cluster for each column:
+
+| | 30,000 volumes of 4 GiB | 100,000 of 2 GiB |
+| --- | --- | --- |
+| Creations/s | 403 | 458, and 295 from 50,000 |
+| The leader is killed: until the API answers | 3.6 to 4.9 s | 6.2 and 6.6 s |
+| `GET /v1/status?volume_limit=40` | 0.15 to 0.20 s | 0.27 to 0.39 s |
+| The dashboard's status | 0.05 s | 0.11 to 0.16 s |
+| The idle leader's CPU time | 0.08 cores | 0.13 cores |
+| Private memory of the leader, and of the standby | 670 MiB, 80 MiB | 1,560 MiB, 230 MiB |
+
+A cluster accepts 1,000 nodes and 100,000 volumes. [The leader](measurements-of-earlier-builds.md#cost-of-a-plan) has the cost of a plan.
+
+### Load on etcd
+
+```sh
+make benchmark BENCHMARK='metadata_load --nodes 100 --gateways 10 --volumes 30000 --write-intervals 5 300'
+```
+
+This starts 100 nodes in three racks, three etcd members and ten gateways with default settings, and attaches a verifying client to each of
+30,000 volumes. It needs about 11 GiB of memory and 6 GiB of disk. All processes, including the clients, shared four cores of a host with a load average of
+about 100, so those cores limit every time below. The runs are of successive development builds. No request failed, and no read was stale.
+
+| | Runs | Result |
+| --- | --- | --- |
+| Creations/s | 3 | 340 to 400 |
+| All clients attach, read and write, s | 5 | 39 to 45, none refused |
+| The same directly after a cold start, when no volume has a stream, s | 1 | 79, none refused |
+| etcd's cores for all three members, while each client writes every 5 to 300 s | 7 periods of 32 s | 0.31 to 0.50; 0.74 in one period directly after the attachment |
+| A node with 600 managers is killed: until all of them serve, s | 1 | 2.9 |
+| The same, if it also has the logs of 8,000 volumes, s | 1 | 12.4. Four runs with [a change that was reverted](nodes-at-scale.md#what-failed) took 9 to 20. |
+| First snapshots/s by a [schedule](../docs/guides/snapshots.md#schedules) | 1 | 170 |
+| Cold start, until every volume serves, s | 2 | 81 and 86 |
+
+### Throughput on 4, 8 and 16 machines
+
+`make benchmark BENCHMARK='distributed ...'` on each machine, at `f0c3aca`. Each has 6 cores, a node with
+`passthrough` disks and real syncs, a gateway, and a client that saturates 16 volumes with 4 KiB requests
+over TLS. The same 16 machines formed four, two or one cluster, on the tunnel described above. Rates are for
+the mean cluster: the median and range of three rounds of 10 s.
+
+| Volumes | Machines | Reads/s | Of linear | Writes/s | Of linear |
+| --- | --- | --- | --- | --- | --- |
+| `--remote-only` | 4 | 84,759 (81,837-86,229) | | 28,018 (27,445-28,045) | |
+| | 8 | 176,305 (175,936-184,052) | 104% | 59,974 (56,501-60,423) | 107% |
+| | 16 | 289,497 (280,689-291,141) | 85% | 102,092 (100,248-107,011) | 91% |
+| Any | 4 | 116,578 (109,949-120,721) | | 31,744 (30,891-32,509) | |
+| | 8 | 181,132 (179,930-194,655) | 78% | 61,387 (60,670-62,955) | 97% |
+| | 16 | 313,829 (305,625-328,017) | 67% | 111,805 (110,098-112,387) | 88% |
+
+Without `--remote-only`, about one volume in N has its manager on the client's machine, and its data
+bypasses the network. That favours the smallest cluster.
+
+### Sustained load
+
+`make benchmark BENCHMARK='soak --minutes 90'` on 3 cores and tmpfs, at `ff3ab48`: 4 `passthrough` nodes,
+8 volumes, 60% writes, and 8,300 to 12,800 requests/s. Memory is summed over the processes of a role.
+
+| Minute | 4.5 | 18 | 36 | 54 | 72 | 90 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nodes, MiB | 892 | 887 | 888 | 888 | 889 | 886 |
+| Gateways, controllers and BMC, MiB | 189 | 189 | 189 | 189 | 189 | 186 |
+| Three etcd members, MiB | 144 | 154 | 164 | 165 | 168 | 168 |
+| File descriptors | 282 | 284 | 280 | 290 | 284 | 324 |
+| etcd's database file, KiB | 128 | 128 | 128 | 140 | 140 | 140 |
+
+Four of the 20 samples had 324 to 332 file descriptors, and the others 280 to 292. etcd's memory rises until its
+Raft log reaches its bound of 6,000 entries, which takes about 45 minutes here. Its database file never shrinks,
+and gained three pages.
