@@ -439,8 +439,10 @@ Task<Result<>> Reclaimer::CopyAndReclaim(Run& run, HomeWriter& writer, uint64_t*
     pass.skipped_prefixes.clear();  // They would not hold for the gained ranges.
     gained_ranges = co_await CopyRanges(run, writer, pinned_ranges, copy_offset);
     if (!gained_ranges) co_return ForwardError(gained_ranges);
-    pass.completes_home = writer.GetHome().held_set.Unite(*gained_ranges).Contains(run.range());
   }
+  // The disk and Run::CompletePass must agree. A home that was demoted but has released nothing is
+  // complete without a copy.
+  pass.completes_home = writer.GetHome().held_set.Unite(*gained_ranges).Contains(run.range());
   const TimePoint start_time = volume_.model_clock().GetTime();
   if (!has_copy) {
     pass.deadline = start_time + (kPassOverrunFactor * GetMaxPassTime(writer.GetHome()));

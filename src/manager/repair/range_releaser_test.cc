@@ -1,4 +1,5 @@
 #include "manager/testing/manager_fixture.h"
+#include "metadata/held_ranges.h"
 #include "metadata/records.h"
 
 namespace spindown::manager {
@@ -83,6 +84,32 @@ TEST_F(RangeReleaserTest, ReturningHomeGetsOnlyTheChangedRanges) {
   ASSERT_TRUE(WaitUntil([&] { return !FindHome(7); }));
   KillNode(1);
   ExpectChanges();
+}
+
+TEST_F(RangeReleaserTest, DemotedHomeThatHasReleasedNothingIsCompletedOnItsDisk) {
+  WriteChanges();
+  KillManager();
+  VolumeState state = GetStoredState();
+  const ByteRange run = record_.runs[0].range;
+  for (HomeRecord& home : state.runs[0].homes) {
+    if (home.disk.node != 2) continue;
+    home.is_readable = false;
+    home.held_ranges = PackRanges(std::array{run}, run, kSectorSize);
+  }
+  ASSERT_TRUE(metadata_.Commit({.puts = {{MakeKey<VolumeState>(kVolume), EncodeRecord(state)}}}));
+  // The repair waits for its slow target, so a reclaim pass reaches the returning home first.
+  SetDiskFault(7, {.access_delay = 2s});
+  GetView(2).may_return = false;
+  SetSecondHome(7);
+  StartManager();
+  ASSERT_TRUE(WaitUntil([&] { return FindHome(7).has_value(); }));
+  StartNode(2);
+  GetView(2).reclaim_mode = ReclaimMode::kEager;
+  ASSERT_TRUE(WaitUntil([&] { return IsReadable(2); }));
+  KillNode(1);
+  FailOver();
+  ExpectChanges();
+  EXPECT_EQ(CountProbeHits("manager.stale_home"), 0);
 }
 
 TEST_F(RangeReleaserTest, FailedHomeAndTargetSurviveTheLossOfTheReadableHome) {
