@@ -196,3 +196,11 @@ The other users of `Redirect` in `reclaim/`, `repair/` and `snapshot/` were read
 
 By reading, the old code could not lose data. A removed stream threw in `GetStream` before the batch was sent, so no watermark rose. Stream IDs are not reused,
 so an outdated location gave the same version's data or an error, after which the reader looked the range up again. `b278678` did not have that suspension.
+
+## Final repeat, at `82289077`
+
+A third model ran seeds 6275060 to 6275070 once: 849 faults and commands, 145,647 reads, 408,316 replies and 270 power-offs. **Nine of eleven runs passed. No data was lost, but one promise is broken.**
+
+- **A refused write took effect** (`overcommitted`, 6275066; open). A read returned data of thin writes that had failed with `ENOSPC`, each within one part of 1 MiB. By the record and the code, without a reproduction: after a change of the manager, `Attachment::DeliverRemainder` writes the sectors that no successor overlaps, and then returns a successor's error. The last successor reached into a chunk without space.
+- **Three alarms of P3** (`full`, 6275065) are power-offs that began under a cap, and ended from 520 ms before to 27 ms after its removal. The servers started to boot within 125 ms of that removal. The checker uses the cap at its sample, so these are judged false alarms; it is unchanged.
+- **Both last fixes are safe, by reading,** and their four seeds fail before them and pass now. A pass completes only a home that holds its whole run, with its last batch. `DirectWriter` requires readable homes, and `AdoptReplacement` makes its home a placeholder at once. The count of replica changes is cluster-wide, so continuous `set-replicas` commands can postpone the repairs of other volumes.
