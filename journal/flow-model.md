@@ -211,7 +211,7 @@ Whether a large cluster has the same error is not known.
 | A `release` build | 15% of the CPU time on 60 servers. The week did not use one. |
 | Five threads instead of ten, on a host with five runnable threads for each core | The main thread waited for a CPU for about 20% of the time instead of 45%, but the host's load also changed. |
 
-**The hour is missed.** The week took 58 min for the first 110 hours, on five threads. The profile by day is still flat: plans 28%, the model 15%, directives and the control loop 15%, reports 11%, batches of moves 7%, and the policy's copy of the state 6%.
+**The hour is missed.** The week took 87 min and 3.2 GiB, on five threads. The profile by day is still flat: plans 28%, the model 15%, directives and the control loop 15%, reports 11%, batches of moves 7%, and the policy's copy of the state 6%.
 No function of the leader exceeds 5%, so the hour needs a leader that visits its volumes on several threads, or a `release` build and about ten small changes.
 
 ## Wrong guesses

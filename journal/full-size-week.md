@@ -51,23 +51,25 @@ The most cycles of a disk did not change. The empty server, with the other chang
 
 ## Where the week's energy goes
 
-600 servers in 20 racks, 30,000 volumes, seed 601. The build has the empty server, but neither its back-off nor the change of the debts. `always-on` draws 34,105 W.
+600 servers in 20 racks, 30,000 volumes, seed 601. The build has the empty server, but neither its back-off nor the change of the debts. `always-on` draws 34,158 W.
 It ran before the changes of the logs' estimate, which move it by under 0.1% on 24 servers. The limit is [that of 48 servers](idle-servers.md#where-the-weeks-energy-goes), scaled.
 
-| Mean disk watts | First 32 hours, with the sort | Later weekdays, 08:00 to 19:00 | Later nights and weekend | First 110 hours | Limit |
+| Mean disk watts | First 32 hours, with the sort | Later weekdays, 08:00 to 19:00 | Later nights and weekend | Week | Limit |
 | --- | --- | --- | --- | --- | --- |
-| Spinning first homes, and logs | 14,520 | 13,460 | 10,580 | 12,300 | 11,250 |
-| Standby of first homes | 260 | 1,100 | 1,380 | 1,000 | 1,475 |
-| Shed reserve | 1,800 | 990 | 430 | 940 | 475 |
-| Reclaim and boots | 730 | 1,510 | 440 | 740 | 325 |
-| Migration | 1,400 | 10 | 0 | 410 | 0 |
-| Spent start/stop budgets | 160 | 480 | 610 | 450 | 0 |
-| **Total** | 18,870 | 17,560 | 13,450 | 15,850 | 13,525 |
-| Disk saving | 44.8% | 50.2% | 60.0% | 53.5% | 60% |
-| Cluster saving | 36.7% | 44.0% | 52.4% | 46.1% | |
+| Spinning first homes, and logs | 14,520 | 13,480 | 10,690 | 12,150 | 11,250 |
+| Standby of first homes | 260 | 1,120 | 1,360 | 1,090 | 1,475 |
+| Shed reserve | 1,800 | 990 | 460 | 850 | 475 |
+| Reclaim and boots | 730 | 1,500 | 450 | 780 | 325 |
+| Migration | 1,400 | 10 | 0 | 270 | 0 |
+| Spent start/stop budgets | 160 | 260 | 540 | 400 | 0 |
+| **Total** | 18,870 | 17,350 | 13,500 | 15,530 | 13,525 |
+| Disk saving | 44.8% | 50.8% | 59.8% | 54.5% | 60% |
+| Cluster saving | 36.7% | 44.7% | 52.3% | 47.3% | |
 
-The run had not ended, so its gates are not checked.
-612 boots were for [a full log](flow-model.md#the-cause-was-in-the-logs-estimate). The sort ended within its night, and committed 59,000 volume records in its first hour, or 16 a second.
+The table omits the final reclaim; with it, the week saves 54.5% and 47.3%. Its read p99 is 17.0 ms, 0 of 672 windows are violated, 100.0% of the volumes meet their own p99, but the worst disk has 16.7 cycles a day. **That fails the gate of 12, so the saving does not count as it stands.**
+Each boot starts every disk of its server. The median one of the 357 servers that booted did so 51 times in the week, and the worst 70 times: 42 for scheduled reclaims and 19 for active volumes.
+That is 10 of the 12 cycles before any spin-up. Which disk was the worst, and how many exceed the gate, was not recorded. The build lacks the later change of the debts.
+902 boots were for [a full log](flow-model.md#the-cause-was-in-the-logs-estimate). The sort ended within its night, and committed 59,000 volume records in its first hour, or 16 a second.
 
 ## The largest line
 
@@ -91,7 +93,7 @@ The request-level runs are of `5d23f3bb`, before both changes. They took 18 to 8
 
 | Target | Measured | Obstacle |
 | --- | --- | --- |
-| 55% on 600 servers, and 45% of the cluster | 53.5% and 46.1%, first 110 hours, estimated | The first day and the sort lower the disk saving from 57.1%. Weekdays cannot reach it: [the largest line](#the-largest-line) is data in use, and the second homes must take its writes. The model may be too low on weekdays. |
+| 55% on 600 servers, and 45% of the cluster | 54.5% and 47.3%, estimated | The first day and the sort lower the disk saving from 56.8%. Weekdays cannot reach it: [the largest line](#the-largest-line) is data in use, and the second homes must take its writes. The model may be too low on weekdays. |
 | 55% on 12 servers, Friday to Sunday, at request level | 46.9%; 99.8% of the volumes meet their p99; the reserve's gate fails | The three days draw 415, 349 and 313 W, and the target is 305. Friday is unsorted, and even the sorted Sunday saves only 54%. The reserve costs 48 W, or 7.1 points. It was too small in 21 of 4,320 samples. |
 | 40% on the hard day | 40.0%, with two failed gates | 97.9% of the volumes meet their p99; the flow model gives 98.1%. Only 368 reads took over 1 s, so the cause is queueing behind [hot neighbours](volume-allowance.md#misses-without-a-stall). The reserve was too small in 7 of 1,440 samples. `always-on` did not run at request level, so the gate may be lower than 99%. |
 | 63%, aged and unlabelled | 57.7% | The three days draw 343, 312 and 199 W, and the target is 250. The first is unsorted, and the second has the sort. The reserve costs 50 W, or 7.3 points. |

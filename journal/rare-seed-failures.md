@@ -114,3 +114,19 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 | 9,000 from 131,000,000, with thin volumes and direct reclaim | 1 was a fault of the status checker |
 | 16,000 from 132,000,000 | None |
 | About 13,000 from 140,000,000, at `5d23f3b` | 2 were [faults of the cap checker](checker-corrections.md#corrections-before-release-040), and 3 [missed a deadline](bugs/open/seeds-miss-deadlines.md) |
+
+## The last builds of 0.4.0
+
+65,000 seeds from 150,000,000 ran at `78ce5ef`, and from 150,050,000 with the fix of the late moves.
+
+| Seeds | Failure | Cause |
+| --- | --- | --- |
+| 150047060 | **A read failed** | [A demoted home stayed incomplete](bugs/demoted-home-stays-incomplete.md). Fixed. |
+| 150012434, 150029611, 150036318, 150048608 | A third home stayed, or a run was placed in one rack | [A late move](bugs/late-move-after-replica-change.md). Fixed. |
+| 150063782 | P3 | Under a cap, the first and still empty run of a snapshot store was placed on a server that was off and on one that had its permission to power off. Open. |
+| 150035203, 150037280, 150037583, 150038576, 150044983 | A move never completes | Only with the disks of 1 MiB. The target refuses the copy for lack of space that the planner counts as free, and the old homes stay. Why they differ is unknown. |
+| 150009776, 150021584, 150024567, 150037944, 150064159 | The filling of a cluster misses its deadline | Three have a handover near the trim, which then [returns no space](../docs/guides/volumes.md#thin-volumes). One fills 24 servers too slowly. One was not traced. |
+| 150007478, 150014869, 150016519, 150028473 | In a partition, writes wait for log space | Not traced; the message is that of [the missed deadlines](bugs/open/seeds-miss-deadlines.md) |
+| 150045591 | In a partition, a manager waits for etcd | Not traced |
+| 150004330 | A rack may hold all copies | Probably the checker: it took a server for usable that had been destroyed while off. Not changed. |
+| 150009683 | Two disks are slow, above the bound | Probably the checker, which counts the disk of a removed server. Not changed. |

@@ -28,5 +28,5 @@ minute, was a real one. It is now 5 s.
 
 ## Results
 
-[Scale](../docs/evaluation/scale.md#load-on-etcd) has the rate of first snapshots. The fault seeds run no schedule. Tests on virtual time replace the
+[Scale](../docs/evaluation/scale.md#the-control-plane) has the rate of first snapshots. The fault seeds run no schedule. Tests on virtual time replace the
 leader at twelve instants of a burst of cuts, and cut the power for several slots.

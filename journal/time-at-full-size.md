@@ -92,7 +92,6 @@ avoidance of slow nodes is stable on machines with uneven stolen time. None of t
 
 The same machines' sizes, seed and schedule, with those changes, the new event loop, fewer log groups, held ranges and the avoidance of slow nodes.
 The build was `-O2` without link-time optimization. The network was somewhat better, and 65 cores were stolen. The changes were not run one by one.
-[`docs/evaluation/scale.md`](../docs/evaluation/scale.md) has the table of the requests.
 
 | | First run | Second run | Target |
 | --- | --- | --- | --- |
@@ -267,3 +266,56 @@ Both sizes run once more with the code of the release. The questions:
 
 1. At 30,000 volumes: do the concurrent load and fewer shards bring the leader's failover to 5 s, and the shared commits keep etcd under one core after faults too?
 2. At 100,000: does the cheaper leader complete a shed without false failures, and how long do a machine's failover, first snapshots and a cold start take?
+
+Both ran `631fa9f` with `-O2`, which lacks the last three fixes of bugs. [The manual](../docs/evaluation/scale.md) has their figures. No request failed, and no read was stale.
+
+### 600 nodes
+
+Only 21 cores were stolen, against 43 in the fourth run, which explains much of the lower latency. The changes were not run one by one.
+
+| Seconds 60 to 660, ms | Read p50 | Read p99 | Write p50 | Write p99 |
+| --- | --- | --- | --- | --- |
+| Measured, from the scheduled time | 4.9 | 45 | 11.2 | 70 |
+| Limit | 3.1 | 24 | 6.9 | 33 |
+| Ratio | 1.60 | 1.86 | 1.63 | **2.14** |
+| Ratio of 0.3.0, at 92,000 requests/s | 2.6 | 3.1 | 2.5 | 3.0 |
+
+| Mean, ms; seconds 120 to 240 | Total | Hop to the manager | Hop to the logs or home | Barrier, beyond the read | Disks |
+| --- | --- | --- | --- | --- | --- |
+| Read | 6.3 | 3.1 | 0.02 | 0.5 | 2.5 |
+| Write | 12.7 | 3.1 | 3.7 | | 5.9 |
+
+| Phase, seconds | 50% | 90% | All | What the last waited for |
+| --- | --- | --- | --- | --- |
+| Create | 46 | 82 | 94 | The leader's thread, as in the earlier runs |
+| Attach and write | 4.6 | 6.0 | 6.5 | Not examined |
+| Leader failover | | | 9.1 | 1.1 s for the election, 4.7 for the load and 3.0 for the first reports, with 3.5 of the host's 8 cores stolen |
+
+Of 424 cores, nodes used 39, gateways 22 and clients 13; 222 were idle, and 5% of the disks active. The machines wait for round trips. The two clients with over 8% of slow reads
+were on machines with 2.1 and 0.8 stolen cores, against 0.09 at the median.
+
+What stands in the way:
+
+- **A write's p99** has two round trips in sequence and the slower of two logs, where the limit has one round trip.
+- **442 µs and 29 segments for a request**, the tunnel's included. At twice the load they are 292 µs and 22, because requests then share messages. See [the CPU time](latency-targets.md#cpu-time).
+- **The leader's failover misses 5 s in every run**: 5.3, 6.1 and 9.1 s. One thread adopts 30,000 volumes, completes 594 TLS handshakes and decodes as many full reports, so stolen time
+  prolongs it directly. The concurrent load showed no gain beside that. A standby with open connections and current reports would remove most of the work.
+- **The leader's memory misses 512 MiB.** It had 485 after the creation, and gained 130 in the first five minutes of load. One host with idle clients [does not show that growth](leader-memory.md), and no heap profile was taken at full size.
+
+### 1,000 nodes
+
+| | Second run | Last run | Target |
+| --- | --- | --- | --- |
+| Failovers beyond the lost machine's; elections | 4,276; 0 | 0; 0 | 0 |
+| Creations/s; first snapshots/s | 323 | 249; 243 | 100; 50 |
+| Attach, s | 21 | 34 | 200 |
+| Leader failover; shed; cold start, s | 12.4; not met | 9.3; 16.9; 86 | 10; 30; 180 |
+| The machine's loss, s | | **6.0** | 5 |
+| `status`, median, s | 1.5 | **0.59** | 0.5 |
+| The leader's cores; etcd's | 0.9; 5.2 | 0.87; 1.7 | 1; 2 |
+| The leader's MiB | 2,200 | **1,550** | 1,024 |
+
+The lost machine had 13 running nodes and 2,048 managers, eight times as many as at 30,000 volumes. `status` and the memory grow with the volumes: the summary visits each, and the leader keeps
+14 KiB for each. In the shed, one server was marked failed because it did not boot in time; it was not examined.
+
+The leader's one thread is what breaks first beyond this size. It used 0.9 to 1.2 cores with the policy's thread, stalled three times for 1.0 to 1.7 s, and did not survive the loss of half of its host's CPU time in the second run.
