@@ -130,3 +130,13 @@ Of 40,000 seeds, 8 failed at `679e0ca`, and of 16,000, one at `7488553`.
 | 150045591 | In a partition, a manager waits for etcd | Not traced |
 | 150004330 | A rack may hold all copies | Probably the checker: it took a server for usable that had been destroyed while off. Not changed. |
 | 150009683 | Two disks are slow, above the bound | Probably the checker, which counts the disk of a removed server. Not changed. |
+
+35,000 seeds from 151,000,000 ran at `8228907`, the code of the release. None lost data or read wrongly. These failures are open, and were not traced to a cause:
+
+| Seeds | Failure |
+| --- | --- |
+| 151007303, 151016437 | `status` shows two copies of a sector that only one home has. The first follows medium errors and a disk fault of the damaged machine, and fails at `78ce5ef` too. |
+| 151013488, 151031139, 151032850, 151034381 | The filling of a cluster misses its deadline |
+| 151019453, 151024940 | A move never completes |
+| 151021840 | In a partition, writes wait for log space |
+| 151035936, of an unfinished further batch | A server powers off with the last home of an awake volume |
